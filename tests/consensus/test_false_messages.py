@@ -181,7 +181,7 @@ def test_log_is_signed_only_if_the_first_entries_of_its_term_follow_the_base(
         "start": encode_entry(TermStarted(term, liar)),
         "recovered": encode_entry(recovered),
         "replayed": encode_entry(replace(recovered, nonce=earlier_nonce)),
-        "version 2": encode_entry(recovered, 2),
+        "version 2": b"\x02" + encode_entry(recovered)[1:],
         "unsigned": encode_entry(replace(recovered, statements=consents[:3])),
         "other": b"entry",
     }

@@ -156,7 +156,7 @@ def test_leader_bounds_its_uncommitted_entries():
 @pytest.mark.parametrize(
     "payload",
     [
-        encode_entry(Rejoined(199, bytes(16))),
+        encode_entry(Rejoined(199, bytes(16), b"", b"")),
         encode_entry(TermStarted(70_000, 1)),
         bytes(MAX_PAYLOAD_BYTES + 1),
     ],

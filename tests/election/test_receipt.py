@@ -51,8 +51,8 @@ def test_receipt_file_proves_the_voters_own_commitment(ledger):
 @pytest.mark.parametrize(
     ("fields", "message"),
     [
-        ({"version": 3}, "unsupported receipt version 3"),
-        ({"version": 1}, "version 1 receipt must have no kind"),
+        ({"version": 4}, "unsupported receipt version 4"),
+        ({"version": 2}, "unsupported receipt version 2"),
         ({"manifest_digest": bytes(32)}, "another election"),
         ({"voter_index": 10}, "voter 10 is not in the subtotal"),
     ],

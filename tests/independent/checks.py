@@ -56,7 +56,7 @@ def is_receipt_consistent(cast, record):
     receipt, entry = cast.receipt, cast.receipt["entry"]
     proof = record.compute_inclusion_proof(entry["index"], 0, entry["checkpoint"]["size"])
     return (
-        (receipt["version"], receipt["manifest_digest"]) == (2, record.manifest_digest)
+        (receipt["version"], receipt["manifest_digest"]) == (3, record.manifest_digest)
         and receipt["voter_index"] == cast.voter_index
         and (entry["payload"], entry["verdict"]) == record.rows[entry["index"]]
         and entry["proof"] == proof
@@ -136,7 +136,7 @@ def check_subtotals(history, record):
         if len(subtotal[1]) < MIN_SET_SIZE:
             yield f"entry {entry.index} has only {len(subtotal[1])} ballots"
         fields = (msgpack.encode(subtotal), *digests)
-        attester_count = record.count_signers(attestations, "subtotal-3", *fields)
+        attester_count = record.count_signers(attestations, "subtotal", *fields)
         if attester_count < max(min(3, record.majority), record.fault_limit + 1):
             yield f"entry {entry.index} has only {attester_count} attesters"
         opening = openings.get(subtotal[0])
@@ -193,7 +193,7 @@ def check_result_secrecy(history, record):
 def check_one_total(history, record):
     """The ledger closes the root of all subtotals, and no server signs or decrypts another."""
     root = record.compute_closing_root()
-    if [entry.fields[2] for entry in record.list_accepted("election_closed")] != [root]:
+    if [entry.fields[0] for entry in record.list_accepted("election_closed")] != [root]:
         yield "the ledger does not close exactly once, with the root of all subtotals"
     for server_index, stored in history.closing_records:
         roots = {b64decode(stored[name]) for name in ("root", "decrypted_root") if stored[name]}

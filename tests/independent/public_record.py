@@ -151,7 +151,5 @@ class PublicRecord:
 
     def count_statement_signers(self, entry):
         """Count the valid statements of `entry`."""
-        fields = list(entry.fields)
-        field_index = 0 if entry.tag == "election_closed" else -1
-        statements, fields[field_index] = fields[field_index], []
-        return self.count_signers(statements, "statement-3", msgpack.encode([entry.tag, *fields]))
+        *fields, statements = entry.fields
+        return self.count_signers(statements, "statement", msgpack.encode([entry.tag, *fields, []]))

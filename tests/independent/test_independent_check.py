@@ -77,7 +77,7 @@ def generate_corruptions(history):
     other_root = [(0, {"root": "AA==", "decrypted_root": None})]
     yield "one_total", "another root", replace(history, closing_records=other_root)
     yield "result_secrecy", "served", add_response("/v1/result", record.closes_at_s)
-    unsigned_close = replace_entry("election_closed", lambda items, *rest: (items[:1], *rest))
+    unsigned_close = replace_entry("election_closed", lambda root, items: (root, items[:1]))
     yield "result_secrecy", "no election_closed with a closing quorum", unsigned_close
     share_row = record.rows[record.list_accepted("decryption_shared")[0].index]
     early_share = {0: [share_row, *record.rows]}

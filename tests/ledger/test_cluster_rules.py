@@ -97,8 +97,7 @@ def test_overlapping_set_is_refused(ledger):
 
 
 def test_exposure_count_is_the_larger_of_the_recorded_and_the_stated_one(ledger):
-    for _ in range(2):
-        abort_cluster(ledger, ledger.open_cluster(range(10)))
+    ledger.state.exposures.counts[0] = 2
     counts = [ledger.state.get_exposure_count(0, stated_count) for stated_count in (0, 1, 3)]
     assert counts == [2, 2, 3]
     assert ledger.state.get_exposure_count(10, 0) == 0

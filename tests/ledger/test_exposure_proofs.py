@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.audit.verify import verify_record
-from ruvera.election import entries
 from ruvera.election.entries import (
     ClusterAborted,
     ExposureProved,
@@ -81,14 +80,6 @@ def test_later_cluster_cannot_use_the_budget_of_a_covered_one(ledger, monkeypatc
     assert list_exposed_voters(ledger, range(30)) == list(range(20))
 
 
-def test_ledger_without_proofs_keeps_its_exposures_despite_an_older_open_cluster(ledger):
-    assert not ledger.state.has_exposure_proofs
-    older_id = ledger.open_cluster(range(100, 120))
-    abort_cluster(ledger, ledger.open_cluster(VOTERS))
-    assert list_exposed_voters(ledger, range(30)) == list(VOTERS)
-    assert not ledger.state.is_exposure_covered(older_id)
-
-
 def test_proof_needs_the_clusters_roster_and_certificate(ledger, proofs):
     roster_proof, set_proof = proofs
     other_id = ledger.open_cluster(range(100, 112))
@@ -126,41 +117,30 @@ def test_proof_of_a_set_cannot_preempt_that_of_a_surplus_reservation(ledger, pro
     assert [ledger.append_payload(item).is_accepted for item in payloads] == [False, True, True]
 
 
-@pytest.mark.parametrize("is_version_known", [True, False])
-def test_record_verifies_with_the_verdict_of_the_release_that_stored_a_proof(
-    ledger, proofs, tmp_path, monkeypatch, is_version_known
-):
+def test_record_with_a_proof_verifies(ledger, proofs, tmp_path):
     cluster_id = ledger.open_cluster(VOTERS, proofs[0].cluster_id)
-    with monkeypatch.context() as earlier_release:
-        if not is_version_known:
-            earlier_release.delitem(entries._ENTRY_DECODERS, 4)
-        assert ledger.append_payload(encode_entry(proofs[0])).is_accepted == is_version_known
-        abort_cluster(ledger, cluster_id)
-        ledger.close_election()
-        ledger.decrypt_total()
-        RecordWriter(ledger, {}).write_directory(tmp_path)
+    assert ledger.append_entry(proofs[0]).is_accepted
+    abort_cluster(ledger, cluster_id)
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {}).write_directory(tmp_path)
     assert verify_record(tmp_path).result.counts == (0, 0)
 
 
 @pytest.mark.parametrize("is_recovered", [False, True])
-def test_only_clusters_that_open_after_the_first_proof_need_one(ledger, proofs, is_recovered):
-    cluster_ids = [ledger.open_cluster([20])]
-    ledger.open_cluster(VOTERS, proofs[0].cluster_id)
-    assert ledger.append_entry(proofs[0]).is_accepted
-    cluster_ids.append(ledger.open_cluster([21]))
+def test_early_cluster_needs_a_proof_unless_a_recovery_may_have_dropped_it(ledger, is_recovered):
+    cluster_id = ledger.open_cluster([21])
     if is_recovered:
         assert ledger.append_recovery(range(ledger.manifest.server_count)).is_accepted
         ledger.resume_voting()
-    assert ledger.state.is_exposure_covered(cluster_ids[1]) == is_recovered
-    for cluster_id in cluster_ids:
-        abort_cluster(ledger, cluster_id)
-    assert list_exposed_voters(ledger, [20, 21]) == ([20, 21] if is_recovered else [20])
+    assert ledger.state.is_exposure_covered(cluster_id) == is_recovered
+    abort_cluster(ledger, cluster_id)
+    assert list_exposed_voters(ledger, [21]) == ([21] if is_recovered else [])
 
 
 @pytest.mark.parametrize("is_proved", [False, True])
 def test_second_exposure_needs_a_proof_within_the_budget(ledger, proofs, monkeypatch, is_proved):
     monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
-    ledger.state.has_exposure_proofs = True
     abort_cluster(ledger, ledger.open_cluster([0]))
     cluster_id = ledger.open_cluster(VOTERS, proofs[0].cluster_id)
     if is_proved:

@@ -26,7 +26,6 @@ def get_state_fields(state):
         "turnout": state.turnout.ballot_counts,
         "amendments": state.amendments.entries,
         "outage_log": vars(state.outage_log),
-        "legacy": vars(state.legacy),
         "exposures": vars(state.exposures),
         "failed_reservations": vars(state.failed_reservations),
         "_absences": vars(state._absences),
@@ -74,8 +73,7 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
 
     def record_entry(index, entry, verdict):
         assert machine.committed.size == index + 1
-        version = entries.get_entry_version(ledger.log[index][0])
-        observed.append((encode_entry(entry, version), entries.encode_verdict(verdict)))
+        observed.append((encode_entry(entry), entries.encode_verdict(verdict)))
         machine.append(TERM_STARTED)
 
     machine.subscribe(record_entry)
@@ -90,12 +88,12 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
     "payload",
     [
         b"",
-        b"\x01",
+        b"\x05",
         b"\x04" + TERM_STARTED[1:],
         TERM_STARTED + b"\0",
-        b"\x01" + b"\x91" * 100_000,
-        b"\x02\xdc\x00\x03" + TERM_STARTED[2:],
-        b"\x03\xdc\x00\x05" + encode_entry(entries.Recovered(1, 0, (), b"nonce"))[2:],
+        b"\x05" + b"\x91" * 100_000,
+        b"\x05\xdc\x00\x03" + TERM_STARTED[2:],
+        b"\x05\xdc\x00\x05" + encode_entry(entries.Recovered(1, 0, (), b"nonce"))[2:],
     ],
     ids=[
         "empty",
@@ -104,7 +102,7 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
         "trailing_byte",
         "deep_nesting",
         "long_header",
-        "long_header_in_version_3",
+        "long_header_of_recovered",
     ],
 )
 def test_malformed_payload_is_rejected(payload):

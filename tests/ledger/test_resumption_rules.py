@@ -10,7 +10,6 @@ from ruvera.election.entries import OfficerWaived, Rejection, TermStarted
 from tests.ledger.test_suspension_rules import append_opening
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import create_resumption, open_ledger
-from tests.support.legacy_ledgers import open_legacy_ledger
 
 ELECTION = create_test_election(5, 40)
 QUORUM = range(4)
@@ -131,13 +130,3 @@ def test_election_without_an_officers_key_resumes_by_itself():
     ledger = open_ledger(dataclasses.replace(ELECTION, manifest=manifest))
     assert ledger.append_recovery(QUORUM).is_accepted
     assert append_opening(ledger, 1, range(10)).is_accepted
-
-
-def test_older_election_waits_only_for_a_recovery_after_its_upgrade():
-    ledger = open_legacy_ledger(ELECTION, 2)
-    for version in (2, 3):
-        assert ledger.append_recovery(QUORUM).is_accepted
-        ledger.version = version
-        assert append_opening(ledger, 1).is_accepted
-    assert ledger.append_recovery(QUORUM).is_accepted
-    assert append_opening(ledger, 1).rejection == Rejection.AWAITING_OFFICER

@@ -151,8 +151,8 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
 
     valid_cases = {"valid": receipt, "highest term": sign_in_term(2**53 - 1)}
     cases = valid_cases | {
-        "unknown version": replace(receipt, version=3),
-        "earlier version": replace(receipt, version=1),
+        "unknown version": replace(receipt, version=4),
+        "earlier version": replace(receipt, version=2),
         "another election": replace(receipt, manifest_digest=bytes(32)),
         "voter outside the subtotal": replace(receipt, voter_index=10),
         "entry that is not a subtotal": opening_receipt,

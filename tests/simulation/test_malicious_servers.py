@@ -8,10 +8,11 @@ import pytest
 
 from ruvera.election.entries import (
     ClusterOpened,
+    ConsensusEntry,
     Entry,
+    ExposureProved,
     GraceStarted,
     SubtotalCommitted,
-    Version3Entry,
     encode_entry,
 )
 from ruvera.ledger.state import ElectionState
@@ -151,7 +152,7 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
         assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
         assert forged_types.issuperset(get_args(Entry))
 
-        expected_types = set(get_args(Version3Entry))
+        expected_types = set(get_args(Entry)) - {*get_args(ConsensusEntry), ExposureProved}
         if not requires_receipts and not election.ledger.subtotals:
             # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.
             expected_types.remove(SubtotalCommitted)

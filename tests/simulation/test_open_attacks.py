@@ -94,7 +94,7 @@ def test_ledger_does_not_grow_with_one_servers_malformed_entries(message_type):
         term = election.get_state().term
         for index in range(16):
             data = election.rng.randbytes(MAX_PAYLOAD_BYTES - 100)
-            payload = encode_entry(KeyShareConfirmed(0, data), version=2) if index % 2 else data
+            payload = b"\x02" + encode_entry(KeyShareConfirmed(0, data))[1:] if index % 2 else data
             election.world.hosts[FOLLOWER].runtime.broadcast(range(5), message_type(payload))
             election.world.run_for(2)
         assert get_ledger_bytes(election) < MAX_PAYLOAD_BYTES // 2

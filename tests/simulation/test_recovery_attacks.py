@@ -93,7 +93,10 @@ def test_leader_cannot_record_a_second_recovery_behind_a_rejected_term_started()
         )
         proposer = election.run_steps(leader.start_term(base, QuorumKind.RECOVERY))
         _, *payloads = [payload for payload, _ in proposer.branch.pairs[base.lock.size :]]
-        started = entries.encode_entry(entries.TermStarted(proposer.view.term, FIRST_LEADER), 1)
+        started = (
+            b"\x01"
+            + entries.encode_entry(entries.TermStarted(proposer.view.term, FIRST_LEADER))[1:]
+        )
         payloads = [started, *payloads, *[b"padding"] * (20 - len(payloads))]
         proposer.branch = base.branch.copy_prefix(base.lock.size)
         election.run_round(proposer, [*payloads, unused.branch.pairs[padded.size + 1][0]])

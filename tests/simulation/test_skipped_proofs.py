@@ -12,7 +12,6 @@ from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.finishing import Certifying, Releasing
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, StandbyRoster
 from ruvera.node.coordinator.roster_cache import MAX_ROSTER_COUNT
-from ruvera.node.coordinator.takeover import Polling
 from ruvera.node.evidence.messages import EvidenceResponse, StoreEvidence
 from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.node.lobby.placement import Placement
@@ -20,7 +19,7 @@ from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.submission import sign_entry
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FOLLOWER, create_election
 from tests.simulation.test_second_devices import (
     add_second_devices,
@@ -154,67 +153,6 @@ def test_successor_dissolves_a_set_that_no_holder_permits(election, monkeypatch)
     election.crash_server(cluster.coordinator)
     election.wait_until(lambda: election.get_state().abort_count > 1, 300, "second abort")
     assert {election.get_state().get_exposure_count(voter, 0) for voter in voters} == {1}
-
-
-@pytest.fixture
-def old_election(monkeypatch):
-    """An election whose clusters all have `predates_proofs`, like those of 0.4.0."""
-    monkeypatch.setattr("ruvera.ledger.state.EXPOSURE_ENTRY_VERSION", None)
-    with SimulatedElection(0, 5) as election:
-        election.wait_until_open()
-        yield election
-
-
-def upgrade_after_releases(election, monkeypatch, release_count):
-    """Let `release_count` of 11 release an unbalanced set under 0.4.0, and restart the servers."""
-    build_request = Releasing.build_request
-
-    def build_certificate(stage, voter):
-        return build_request(stage, voter) if voter <= release_count else None
-
-    confirm_unbalanced_set(election, monkeypatch)
-    with monkeypatch.context() as old_release:
-        for module in ("member", "versions"):
-            old_release.setattr(f"ruvera.protocol.{module}.verify_permits", lambda *_: None)
-        old_release.setattr(Certifying, "advance", send_certificate)
-        old_release.setattr(Releasing, "build_request", build_certificate)
-        old_release.setattr(Releasing, "advance", lambda *_: None)
-        election.world.run_for(2)
-        [cluster_id] = election.get_state().open_clusters
-        released_voters = election.privacy.clusters[cluster_id].released_voters
-        assert len(released_voters) == release_count
-        for host in election.world.hosts:
-            election.crash_server(host.index)
-    for host in election.world.hosts:
-        host.start()
-    election.wait_until_open()
-    election.wait_until(lambda: election.get_state().get_cluster_end_index(cluster_id), 300, "end")
-    assert len(released_voters) == release_count
-
-
-SPLIT_CLUSTER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K237: 7 releases neither finish nor dissolve"
-)
-
-
-@pytest.mark.parametrize("release_count", [11, 8, pytest.param(7, marks=SPLIT_CLUSTER)])
-def test_successor_finishes_an_unbalanced_set_that_was_already_released(
-    old_election, monkeypatch, release_count
-):
-    upgrade_after_releases(old_election, monkeypatch, release_count)
-    assert old_election.get_state().abort_count == 1
-    wait_for_receipts(old_election, old_election.devices[-11:])
-    finish_election(old_election)
-
-
-def test_successor_obtains_no_further_release_of_an_unbalanced_set(old_election, monkeypatch):
-    upgrade_after_releases(old_election, monkeypatch, release_count=7)
-    assert old_election.get_state().ballot_count == 0
-
-
-def test_false_claims_of_releases_yield_no_first_release(old_election, monkeypatch):
-    monkeypatch.setattr(Polling, "_count_releases", lambda _: 11)
-    upgrade_after_releases(old_election, monkeypatch, release_count=0)
 
 
 def test_coordinator_cannot_ignore_the_ledgers_exposure_counts(election, monkeypatch):

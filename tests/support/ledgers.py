@@ -25,9 +25,9 @@ from ruvera.election.checkpoint import (
 )
 from ruvera.election.entries import Entry, Subtotal, SubtotalCommitted, Verdict
 from ruvera.election.limits import (
+    COMMITMENT_DIGEST_SIZE,
     compute_attester_count,
     compute_holder_count,
-    get_commitment_digest_size,
 )
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
@@ -49,10 +49,9 @@ def add_signature(
     election: TestElection,
     entry: entries.SignedEntry,
     server_index: int,
-    version: int = entries.ENTRY_VERSION,
 ) -> entries.SignedEntry:
     """Return `entry` signed by `server_index`."""
-    digest = entries.compute_entry_digest(election.manifest.digest, entry, version)
+    digest = entries.compute_entry_digest(election.manifest.digest, entry)
     return replace(entry, signature=election.identities[server_index].signing_key.sign(digest))
 
 
@@ -60,13 +59,12 @@ def add_statements(
     election: TestElection,
     entry: entries.JointEntry,
     server_indexes: Iterable[int] | None = None,
-    version: int = entries.ENTRY_VERSION,
 ) -> entries.JointEntry:
     """Return `entry` signed by `server_indexes`, by default a quorum for any entry type."""
     manifest = election.manifest
     if server_indexes is None:
         server_indexes = range(manifest.quorum)
-    digest = entries.compute_statement_digest(manifest.digest, entry, version)
+    digest = entries.compute_statement_digest(manifest.digest, entry)
     return replace(entry, statements=sign_as_servers(election, digest, server_indexes))
 
 
@@ -98,7 +96,7 @@ def create_subtotal(
     ciphertexts = encode_ciphertexts(
         seal(key, value, generate_scalar(rng)) for value in slot_values
     )
-    digests = rng.randbytes(get_commitment_digest_size(manifest) * len(voters))
+    digests = rng.randbytes(COMMITMENT_DIGEST_SIZE * len(voters))
     return Subtotal(cluster_id, tuple(voters), digests, ciphertexts, rng.randbytes(32))
 
 
@@ -150,7 +148,6 @@ class LedgerBuilder:
     def __init__(self, election: TestElection, seed: int = 0) -> None:
         self.election = election
         self.manifest = election.manifest
-        self.version = entries.ENTRY_VERSION
         self.rng = Random(seed)
         self.machine = ElectionMachine(self.manifest)
         self.state = self.machine.committed
@@ -160,24 +157,18 @@ class LedgerBuilder:
     def append_entry(self, entry: Entry) -> Verdict:
         """Append `entry`, after signing a reassignment or an abort that lacks its signatures."""
         if isinstance(entry, entries.ClusterReassigned) and not entry.signature:
-            entry = add_signature(self.election, entry, self.state.leader, self.version)
+            entry = add_signature(self.election, entry, self.state.leader)
         if isinstance(entry, entries.ClusterAborted) and not (
             entry.dissolve_proof or entry.statements
         ):
-            entry = add_statements(
-                self.election, entry, range(self.manifest.fault_limit + 1), self.version
-            )
-        return self.append_payload(self.encode_entry(entry))
-
-    def encode_entry(self, entry: Entry) -> bytes:
-        is_current = self.version == entries.ENTRY_VERSION
-        return entries.encode_entry(entry, None if is_current else self.version)
+            entry = add_statements(self.election, entry, range(self.manifest.fault_limit + 1))
+        return self.append_payload(entries.encode_entry(entry))
 
     def append_joint_entry(
         self, entry: entries.JointEntry, server_indexes: Iterable[int] | None = None
     ) -> Verdict:
         return self.append_payload(
-            self.encode_entry(add_statements(self.election, entry, server_indexes, self.version))
+            entries.encode_entry(add_statements(self.election, entry, server_indexes))
         )
 
     def append_payload(self, payload: bytes) -> Verdict:
@@ -197,7 +188,7 @@ class LedgerBuilder:
 
     def append_dealing(self, dealer: int, dealing: threshold.Dealing | None = None) -> Verdict:
         dealing = dealing or self.create_dealing(dealer)
-        digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing, self.version)
+        digest = entries.compute_dealing_digest(self.manifest.digest, dealer, dealing)
         signature = self.election.identities[dealer].signing_key.sign(digest)
         return self.append_entry(entries.KeyDealt(dealer, dealing, signature))
 
@@ -215,9 +206,7 @@ class LedgerBuilder:
     def confirm_key_share(self, server_index: int) -> Verdict:
         context = self.get_proof_context(server_index)
         proof = threshold.prove_key_share(context, self.recover_key_share(server_index), self.rng)
-        # In its latest version, this entry would make the ledger require proofs of rosters.
-        entry = entries.KeyShareConfirmed(server_index, proof)
-        return self.append_payload(entries.encode_entry(entry, self.version))
+        return self.append_entry(entries.KeyShareConfirmed(server_index, proof))
 
     def append_opening(self) -> Verdict:
         key = self.state.get_joint_key().public_key
@@ -279,7 +268,7 @@ class LedgerBuilder:
         return create_dissolve_proof(self.manifest, member_count, signature_count, self.rng)
 
     def append_signed_entry(self, entry: entries.SignedEntry, server_index: int) -> Verdict:
-        return self.append_entry(add_signature(self.election, entry, server_index, self.version))
+        return self.append_entry(add_signature(self.election, entry, server_index))
 
     def append_amendment(self, kind: AmendmentKind, **fields: object) -> Verdict:
         sequence = self.state.amendments.next_sequence
@@ -358,7 +347,7 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     """
     ledger = LedgerBuilder(election)
     ledger.append_entry(entries.TermStarted(0, 0))
-    ledger.append_entry(entries.Rejoined(2, bytes(16)))
+    ledger.append_entry(entries.Rejoined(2, bytes(16), b"", b""))
     invalid_dealing = corrupt_key_share(ledger.create_dealing(4), 1)
     ledger.append_dealing(4, invalid_dealing)
     ledger.accuse_dealer(1, 4, invalid_dealing)

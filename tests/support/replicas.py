@@ -76,9 +76,6 @@ class Server:
     def is_admissible(self, payload: bytes) -> bool:
         return not payload.startswith(INADMISSIBLE_PREFIX)
 
-    def verify_upgrade(self) -> None:
-        """Allow an upgrade at any time."""
-
     def append(
         self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
     ) -> bytes:

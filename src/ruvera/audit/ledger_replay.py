@@ -10,7 +10,6 @@ from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import (
-    ClosePrepared,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
@@ -22,8 +21,6 @@ from ruvera.election.entries import (
     Verdict,
     decode_verdict,
     encode_verdict,
-    get_entry_version,
-    is_from_before_its_version,
     try_decode_entry,
 )
 from ruvera.election.record import CHECKPOINT_FILE, EVIDENCE_FILE, LEDGER_FILE
@@ -63,7 +60,6 @@ class LedgerReplay:
         self.electorate = Electorate(roll, self.state.amendments)
         self._evidence_lines = reader.read_lines(EVIDENCE_FILE, EvidenceLine)
         self._next_evidence = next(self._evidence_lines, None)
-        self._clusters_open_at_close: list[bytes] = []
 
     def replay_entries(self) -> Iterator[SubtotalEvidence]:
         """Verify each entry and then the root. The caller verifies the yielded evidence."""
@@ -86,11 +82,9 @@ class LedgerReplay:
             payload, recorded_verdict = restore_ledger_entry(line)
         except VerificationError as error:
             raise VerificationError(f"ledger entry {line.index} was changed: {error}") from error
-        entry, version = try_decode_entry(payload), get_entry_version(payload)
-        if is_from_before_its_version(payload, recorded_verdict):
-            entry = None
+        entry = try_decode_entry(payload)
         self._check_index(line.index, entry)
-        verdict = judge_entry(self.state, entry, version)
+        verdict = judge_entry(self.state, entry)
         leaf_hash = hash_ledger_leaf(payload, recorded_verdict)
         faults = []
         if leaf_hash.hex() != line.leaf_hash:
@@ -104,9 +98,8 @@ class LedgerReplay:
             faults.extend(self._diagnose_entry(entry))
             raise VerificationError(f"{_describe_entry(line.index, entry)}: {'; '.join(faults)}")
         if isinstance(entry, ElectionClosed) and verdict.is_accepted:
-            self._clusters_open_at_close = list(self.state.open_clusters)
             self._check_evidence_exhausted()
-        self.state.apply_entry(entry, verdict, version)
+        self.state.apply_entry(entry, verdict)
         self.tree.append(leaf_hash)
         return entry if verdict.is_accepted else None
 
@@ -170,8 +163,7 @@ class LedgerReplay:
             yield from self._diagnose_subtotal(entry.subtotal)
         elif isinstance(entry, DecryptionShared) and not self.state.decryption_shares:
             yield "either this share or the set of subtotals that it decrypts was changed"
-            yield from _describe_open_clusters(self._clusters_open_at_close)
-        elif isinstance(entry, ClosePrepared | ElectionClosed):
+        elif isinstance(entry, ElectionClosed):
             yield from _describe_open_clusters(list(self.state.open_clusters))
 
     def _diagnose_subtotal(self, subtotal: Subtotal) -> Iterator[str]:

@@ -8,7 +8,7 @@ from collections import deque
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.follower import Follower
-from ruvera.consensus.log import NO_VERDICT, has_old_verdict
+from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import (
     MAX_FETCH_BYTES,
     FetchReply,
@@ -252,16 +252,10 @@ def verify_slice(tree: LogTree, reply: FetchReply) -> bool:
 
 
 def list_trusted_records(reply: FetchReply) -> list[LogRecord]:
-    """Return the records of a verified `reply`, with verdicts only if they are committed.
-
-    An old verdict cannot be computed again, so it stays. Only a certificate can confirm it.
-    """
+    """Return the records of a verified `reply`, with verdicts only if they are committed."""
     if reply.verdict_proof is not None:
         return list(reply.records)
-    return [
-        record if has_old_verdict(record) else LogRecord(record.term, record.payload, NO_VERDICT)
-        for record in reply.records
-    ]
+    return [LogRecord(record.term, record.payload, NO_VERDICT) for record in reply.records]
 
 
 def is_full_slice(reply: FetchReply) -> bool:

@@ -139,8 +139,6 @@ class ReplicaContext:
         """Start to run on the log that has been loaded."""
         if self.log.checkpoint is not None:
             self.adopt_certificate(self.log.checkpoint)
-        if self.safety.is_upgrading:
-            self.machine.verify_upgrade()
         self._detect_rollback()
         self.matched_size, self.is_running = self.log.committed_size, True
 

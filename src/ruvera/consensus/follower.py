@@ -8,7 +8,7 @@ from ruvera.consensus.authentication import verify_append, verify_view_signature
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import is_endorsed
 from ruvera.consensus.errors import SupersededError
-from ruvera.consensus.log import NO_VERDICT, has_old_verdict
+from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
     Append,
@@ -110,10 +110,6 @@ class Follower:
         if not is_connected:
             if first_index <= context.matched_size:
                 self._handle_conflict()
-            return False
-        base_size = context.safety.view.base.size if context.safety.view else 0
-        if any(map(has_old_verdict, records[max(base_size - first_index, 0) :])):
-            context.suspect_leader("an entry of its term has the verdict of an earlier release")
             return False
         known_count = log.count_known_records(first_index, records)
         if known_count < len(records):

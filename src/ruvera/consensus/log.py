@@ -29,8 +29,6 @@ from ruvera.election.checkpoint import (
 )
 from ruvera.election.entries import (
     Recovered,
-    get_entry_version,
-    is_from_before_its_version,
     try_decode_entry,
 )
 from ruvera.election.manifest import Manifest
@@ -48,12 +46,6 @@ MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
 # Far below MAX_UNSYNCED_ENTRIES, so that a leader cannot make a passive server backlogged.
 MAX_UNFLUSHED_ENTRIES = 256
-
-
-def has_old_verdict(record: LogRecord) -> bool:
-    """Return whether `record` was judged by an earlier release that could not decode it."""
-    is_rejected = is_from_before_its_version(record.payload, record.verdict)
-    return is_rejected and try_decode_entry(record.payload) is not None
 
 
 class StateMachine(Protocol):
@@ -83,9 +75,6 @@ class StateMachine(Protocol):
         self, snapshot: bytes, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
     ) -> bool:
         """Commit the entries under `root` at once, unless `snapshot` is not valid for them."""
-
-    def verify_upgrade(self) -> None:
-        """Raise an error if the entries of an earlier release may not be continued."""
 
 
 class Log:
@@ -180,9 +169,6 @@ class Log:
         index, is_recovery = view.base.size, view.kind is QuorumKind.RECOVERY
         if size < index + 1 + is_recovery or self.get_last_term(index + 1) != view.term:
             return False
-        # The state machine rejects an older version, and would not learn the term.
-        if get_entry_version(self.read_records(index, index + 1)[0].payload) == 1:
-            return False
         return not is_recovery or self._is_recovered(view)
 
     def has_prefix(self, size: int, root: bytes) -> bool:
@@ -240,7 +226,7 @@ class Log:
         """Return how many leading `records` have this log's payloads from `first_index` on."""
         own_records = self.read_records(first_index, min(first_index + len(records), self.size))
         for known_count, (own, other) in enumerate(zip(own_records, records, strict=False)):
-            if own.payload != other.payload or has_old_verdict(own) != has_old_verdict(other):
+            if own.payload != other.payload:
                 return known_count
         return len(own_records)
 

@@ -8,7 +8,6 @@ from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.log import Log, StateMachine
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import is_valid_checkpoint
-from ruvera.election.entries import is_from_before_its_version
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Storage
 
@@ -33,9 +32,7 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
     machine.truncate(log.committed_size)
     records = log.read_records(log.committed_size, log.size)
     for index, record in enumerate(records, log.committed_size):
-        if is_from_before_its_version(record.payload, record.verdict):
-            machine.append(record.payload, record.verdict)
-        elif machine.append(record.payload) != record.verdict:
+        if machine.append(record.payload) != record.verdict:
             raise CorruptLedgerError(f"the verdict of entry {index} violates the rules")
     return LogSummary(*log.get_end().rank, log.committed_size)
 

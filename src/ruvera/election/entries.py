@@ -1,7 +1,7 @@
 """The entries of the ledger, their verdicts and their encoding."""
 
 from enum import StrEnum
-from typing import Annotated, Any, get_args
+from typing import Annotated, get_args
 
 import msgspec
 
@@ -14,11 +14,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Term, encode
 
-ENTRY_VERSION = 3
-# The entries of consensus keep this version under every manifest.
-CONSENSUS_ENTRY_VERSION = 2
-# Only a Version4Entry has this version. It changes no other rule, so it supersedes no version.
-EXPOSURE_ENTRY_VERSION = 4
+ENTRY_VERSION = 5
 
 VoterIndexes = Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
 UnixMs = Annotated[int, msgspec.Meta(ge=0, lt=2**53)]
@@ -37,8 +33,8 @@ class Rejoined(Record, frozen=True, tag="rejoined"):
 
     server: Index
     nonce: bytes
-    previous_nonce: bytes = b""
-    signature: bytes = b""
+    previous_nonce: bytes
+    signature: bytes
 
 
 class Recovered(Record, frozen=True, tag="recovered"):
@@ -50,7 +46,7 @@ class Recovered(Record, frozen=True, tag="recovered"):
     term: Term
     index: Index
     statements: Statements
-    nonce: bytes = b""
+    nonce: bytes
 
 
 class KeyDealt(Record, frozen=True, tag="key_dealt"):
@@ -127,23 +123,14 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
 
     With the subtotal's `draft_digest`, `completion_digest` identifies the attested evidence.
     `prefix_digest` names the election key and the amendments under which it was verified.
-    Only older versions lack these two.
     """
 
     subtotal: Subtotal
     holders: tuple[Index, ...]
     attestations: tuple[ServerSignature, ...]
     wall_time_s: int
-    completion_digest: Bytes32 | None = None
-    prefix_digest: Bytes32 | None = None
-
-
-class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
-    """Only in version 2: an encoded Roster frame, which proves that `voter_indexes` joined."""
-
-    cluster_id: Bytes32
-    voter_indexes: VoterIndexes
-    roster: bytes
+    completion_digest: Bytes32
+    prefix_digest: Bytes32
 
 
 class ExposureProved(Record, frozen=True, tag="exposure_proved"):
@@ -212,23 +199,11 @@ class OfficerWaived(Record, frozen=True, tag="officer_waived"):
     statements: Statements = ()
 
 
-class ClosePrepared(Record, frozen=True, tag="close_prepared"):
-    """Only in version 2: the first of two rounds of statements on the closing `root`."""
+class ElectionClosed(Record, frozen=True, tag="election_closed"):
+    """A quorum's statements on the closing `root`. Each server signs only one root."""
 
-    term: Index
     root: Bytes32
     statements: Statements = ()
-
-
-class ElectionClosed(Record, frozen=True, tag="election_closed"):
-    """A quorum's statements on the closing `root`. Each server signs only one root.
-
-    Only version 2 uses `term`. Version 1 has no `root` either, and aborts every open cluster.
-    """
-
-    statements: Statements = ()
-    term: Index = 0
-    root: Bytes32 = bytes(32)
 
 
 class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
@@ -240,35 +215,32 @@ class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
 
 # Only a leader creates these.
 ConsensusEntry = TermStarted | Rejoined | Recovered
-_CommonEntry = (
-    KeyDealt
+Entry = (
+    ConsensusEntry
+    | KeyDealt
     | DealerAccused
     | KeyShareConfirmed
     | ElectionOpened
+    | Amended
+    | VotingResumed
+    | OfficerWaived
     | ClusterOpened
     | ClusterReassigned
+    | ExposureProved
     | SubtotalCommitted
+    | AbortRequested
     | ClusterAborted
+    | DowntimeReported
+    | GraceStarted
+    | GraceEnded
     | ElectionClosed
     | DecryptionShared
 )
-_AddedInVersion2 = Amended | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
-Version1Entry = TermStarted | Rejoined | _CommonEntry
-Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
-Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | OfficerWaived
-Version4Entry = ExposureProved | KeyShareConfirmed
-Entry = Version2Entry | Version3Entry | Version4Entry
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
-    ElectionOpened
-    | ClusterAborted
-    | GraceStarted
-    | GraceEnded
-    | OfficerWaived
-    | ClosePrepared
-    | ElectionClosed
+    ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | OfficerWaived | ElectionClosed
 )
 
 
@@ -286,7 +258,6 @@ class Rejection(StrEnum):
     WRONG_EPOCH = "wrong_epoch"
     SET_TOO_SMALL = "set_too_small"
     VOTER_NOT_RESERVED = "voter_not_reserved"
-    TOO_FEW_UNEXPOSED = "too_few_unexposed"
     WRONG_TIME = "wrong_time"
     WRONG_ROOT = "wrong_root"
     SUSPENDED = "suspended"
@@ -312,77 +283,29 @@ class Verdict(Record, frozen=True):
         return self.rejection is None
 
 
-# By version, the types to which a later version appended fields with defaults.
-_FIELD_COUNTS: dict[int, dict[type[Entry], int]] = {
-    1: {
-        TermStarted: 2,
-        Rejoined: 2,
-        ElectionOpened: 1,
-        ClusterOpened: 4,
-        ClusterReassigned: 3,
-        SubtotalCommitted: 4,
-        ClusterAborted: 4,
-        ElectionClosed: 1,
-    },
-    2: {SubtotalCommitted: 5, Recovered: 3},
-    3: {},
-    4: {},
-}
-_ENTRY_DECODERS: dict[int, Decoder[Entry]] = {
-    1: Decoder(Version1Entry, "ledger entry"),
-    2: Decoder(Version2Entry, "ledger entry"),
-    3: Decoder(Version3Entry | Recovered, "ledger entry"),
-    4: Decoder(Version4Entry, "ledger entry"),
-}
+_VERSION_PREFIX = bytes([ENTRY_VERSION])
+_ENTRY_DECODER: Decoder[Entry] = Decoder(Entry, "ledger entry")
 _CONSENSUS_TYPES = frozenset(get_args(ConsensusEntry))
-_ARRAY_DECODER: Decoder[list[msgspec.Raw]] = Decoder(list[msgspec.Raw], "ledger entry")
 _VERDICT_DECODER: Decoder[Verdict] = Decoder(Verdict, "verdict")
 
 
-def get_entry_version(payload: bytes) -> int:
-    """Return the version byte of `payload`, or 0 if it is empty."""
-    return payload[0] if payload else 0
-
-
-def get_entry_fields(entry: Entry, version: int) -> dict[str, Any]:
-    """Return the fields that `entry` has in `version`, in their encoded order."""
-    field_count = _FIELD_COUNTS[version].get(type(entry))
-    return {name: getattr(entry, name) for name in entry.__struct_fields__[:field_count]}
-
-
-def encode_entry(entry: Entry, version: int | None = None) -> bytes:
-    """Return the payload of `entry`: the byte `version`, by default its latest, and MessagePack."""
-    if version is None and isinstance(entry, Version4Entry):
-        version = EXPOSURE_ENTRY_VERSION
-    elif version is None:
-        has_nonce = isinstance(entry, Recovered) and bool(entry.nonce)
-        is_version_2 = isinstance(entry, ConsensusEntry) and not has_nonce
-        version = CONSENSUS_ENTRY_VERSION if is_version_2 else ENTRY_VERSION
-    values = get_entry_fields(entry, version).values()
-    return bytes([version]) + encode([entry.__struct_config__.tag, *values])
+def encode_entry(entry: Entry) -> bytes:
+    """Return the payload of `entry`: the byte ENTRY_VERSION, and MessagePack."""
+    return _VERSION_PREFIX + encode(entry)
 
 
 def decode_entry(payload: bytes) -> Entry:
     """Return the entry in `payload`, or raise VerificationError."""
-    version = get_entry_version(payload)
-    if version not in _ENTRY_DECODERS:
+    if not payload.startswith(_VERSION_PREFIX):
+        version = int.from_bytes(payload[:1])
         raise VerificationError(
-            f"unsupported ledger entry version {version}; expected 1 to {max(_ENTRY_DECODERS)}"
+            f"unsupported ledger entry version {version}; expected {ENTRY_VERSION}"
         )
-    entry = _ENTRY_DECODERS[version].decode(payload[1:])
-    if version < ENTRY_VERSION or type(entry) in _CONSENSUS_TYPES:
-        _verify_encoding(entry, version, payload)
-    return entry
-
-
-def _verify_encoding(entry: Entry, version: int, payload: bytes) -> None:
+    entry = _ENTRY_DECODER.decode(payload[1:])
     # Replicas recognize the entries that only a leader may create by their first bytes.
-    if isinstance(entry, ConsensusEntry) and payload != encode_entry(entry, version):
+    if type(entry) in _CONSENSUS_TYPES and payload != encode_entry(entry):
         raise VerificationError(f"{type(entry).__name__} entry is not canonically encoded")
-    if version < ENTRY_VERSION and isinstance(entry, SubtotalCommitted):
-        _tag, *fields = _ARRAY_DECODER.decode(payload[1:])
-        if len(fields) > _FIELD_COUNTS[2][SubtotalCommitted]:
-            raise VerificationError(f"a subtotal of version {version} has no prefix_digest")
+    return entry
 
 
 def try_decode_entry(payload: bytes) -> Entry | None:
@@ -403,12 +326,6 @@ def decode_verdict(data: bytes) -> Verdict:
     return _VERDICT_DECODER.decode(data)
 
 
-def is_from_before_its_version(payload: bytes, verdict: bytes) -> bool:
-    """Return whether `verdict` is that of a release that did not know the version of `payload`."""
-    is_newest = get_entry_version(payload) == EXPOSURE_ENTRY_VERSION
-    return is_newest and verdict == encode_verdict(Verdict(Rejection.MALFORMED))
-
-
 def compute_completion_digest(completion: bytes) -> bytes:
     """Return the digest by which an entry names the encoded completion of its evidence."""
     return hash_fields("completion", completion)
@@ -418,17 +335,14 @@ def compute_subtotal_digest(
     manifest_digest: bytes, subtotal: Subtotal, completion_digest: bytes, prefix_digest: bytes
 ) -> bytes:
     """Return the message that a server signs after it verified and stored the evidence."""
-    domain = _select_domain("subtotal", ENTRY_VERSION)
-    return hash_fields(domain, manifest_digest, encode(subtotal), completion_digest, prefix_digest)
-
-
-def compute_dealing_digest(
-    manifest_digest: bytes, dealer: int, dealing: Dealing, version: int = ENTRY_VERSION
-) -> bytes:
-    """Return the message that `dealer` signs to publish `dealing`."""
     return hash_fields(
-        _select_domain("key-dealing", version), manifest_digest, dealer, encode(dealing)
+        "subtotal", manifest_digest, encode(subtotal), completion_digest, prefix_digest
     )
+
+
+def compute_dealing_digest(manifest_digest: bytes, dealer: int, dealing: Dealing) -> bytes:
+    """Return the message that `dealer` signs to publish `dealing`."""
+    return hash_fields("key-dealing", manifest_digest, dealer, encode(dealing))
 
 
 def compute_key_context(manifest_digest: bytes, server_index: int) -> bytes:
@@ -441,33 +355,22 @@ def compute_recovery_digest(manifest_digest: bytes, term: int, index: int) -> by
     return hash_fields("recovery", manifest_digest, term, index)
 
 
-def compute_entry_digest(
-    manifest_digest: bytes, entry: SignedEntry, version: int = ENTRY_VERSION
-) -> bytes:
+def compute_entry_digest(manifest_digest: bytes, entry: SignedEntry) -> bytes:
     """Return the message that `entry.signature` signs: all the other fields."""
     unsigned_entry = msgspec.structs.replace(entry, signature=b"")
-    return hash_fields(_select_domain("entry", version), manifest_digest, encode(unsigned_entry))
+    return hash_fields("entry", manifest_digest, encode(unsigned_entry))
 
 
-def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int, version: int) -> None:
+def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int) -> None:
     """Raise VerificationError unless the server `signer` signed `entry`."""
-    digest = compute_entry_digest(manifest.digest, entry, version)
+    digest = compute_entry_digest(manifest.digest, entry)
     verify_server_signature(manifest, signer, digest, entry.signature)
 
 
-def compute_statement_digest(
-    manifest_digest: bytes, entry: JointEntry, version: int = ENTRY_VERSION
-) -> bytes:
+def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:
     """Return the message that each of `entry.statements` signs: all the other fields."""
     unsigned_entry = msgspec.structs.replace(entry, statements=())
-    return hash_fields(
-        _select_domain("statement", version), manifest_digest, encode(unsigned_entry)
-    )
-
-
-def _select_domain(name: str, version: int) -> str:
-    """Return the hash domain of a signature, so that none is valid under newer rules."""
-    return name if version < ENTRY_VERSION else f"{name}-{version}"
+    return hash_fields("statement", manifest_digest, encode(unsigned_entry))
 
 
 def convert_to_ms(time_s: float) -> int:

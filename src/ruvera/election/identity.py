@@ -176,8 +176,8 @@ def load_peer_certificate(server: ServerInfo) -> str:
 
 
 def validate_server_keys(manifest: Manifest) -> None:
-    """Raise InputError if a server's keys are unusable. An older election runs without it."""
-    for server in () if manifest.version < 3 else manifest.servers:
+    """Raise InputError if a server's keys are unusable."""
+    for server in manifest.servers:
         try:
             load_server_certificate(server.name, server)
         except InputError as error:

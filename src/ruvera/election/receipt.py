@@ -18,7 +18,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
-RECEIPT_VERSION = 2
+RECEIPT_VERSION = 3
 
 
 class Receipt(Record, frozen=True, array_like=False):
@@ -62,13 +62,10 @@ def verify_election_key(manifest: Manifest, proven: ProvenEntry) -> Point:
 
 def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
     """Return what `receipt` proves about the election of `manifest`, or raise VerificationError."""
-    if not 1 <= receipt.version <= RECEIPT_VERSION:
+    if receipt.version != RECEIPT_VERSION:
         raise VerificationError(
-            f"unsupported receipt version {receipt.version}; expected 1 to {RECEIPT_VERSION}"
+            f"unsupported receipt version {receipt.version}; expected {RECEIPT_VERSION}"
         )
-    # No signature covers the version, so a gateway could otherwise change it.
-    if receipt.version == 1 and receipt.entry.checkpoint.kind is not None:
-        raise VerificationError("the checkpoint of a version 1 receipt must have no kind")
     if receipt.manifest_digest != manifest.digest:
         raise VerificationError("the receipt belongs to another election")
     ledger_index = receipt.entry.index

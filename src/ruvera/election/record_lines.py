@@ -11,11 +11,9 @@ import msgspec
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import (
+    ENTRY_VERSION,
     decode_verdict,
     encode_entry,
-    get_entry_fields,
-    get_entry_version,
-    is_from_before_its_version,
     try_decode_entry,
 )
 from ruvera.errors import VerificationError
@@ -29,8 +27,7 @@ class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """One entry and its verdict, with fields in their binary order and bytes in hexadecimal.
 
     A payload that is not canonical has the `type` "raw" and the one field "payload".
-    `leaf_hash` is redundant: it lets the verifier name a changed line. `version` is the entry's
-    version, which records up to release 0.2.0 omit.
+    `leaf_hash` is redundant: it lets the verifier name a changed line.
     """
 
     index: Index
@@ -38,7 +35,6 @@ class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     entry: dict[str, Any]
     verdict: dict[str, Any]
     leaf_hash: str
-    version: int = 1
 
 
 class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,22 +47,17 @@ class EvidenceLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
     """Return the readable form of the encoded entry and verdict at `index`."""
-    entry, version = try_decode_entry(payload), get_entry_version(payload)
-    if (
-        entry is None
-        or encode_entry(entry, version) != payload
-        or is_from_before_its_version(payload, verdict)
-    ):
-        entry_type, fields, version = RAW_ENTRY_TYPE, {"payload": payload}, 1
+    entry = try_decode_entry(payload)
+    if entry is None or encode_entry(entry) != payload:
+        entry_type, fields = RAW_ENTRY_TYPE, {"payload": payload.hex()}
     else:
-        entry_type, fields = str(entry.__struct_config__.tag), get_entry_fields(entry, version)
+        entry_type, fields = str(entry.__struct_config__.tag), _convert_to_json(entry)
     return LedgerLine(
         index=index,
         type=entry_type,
-        entry={name: _convert_to_json(value) for name, value in fields.items()},
+        entry=fields,
         verdict=_convert_to_json(decode_verdict(verdict)),
         leaf_hash=hash_ledger_leaf(payload, verdict).hex(),
-        version=version,
     )
 
 
@@ -76,7 +67,7 @@ def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
         if line.type == RAW_ENTRY_TYPE:
             payload = bytes.fromhex(line.entry["payload"])
         else:
-            payload = bytes([line.version]) + encode([line.type, *_convert_from_json(line.entry)])
+            payload = bytes([ENTRY_VERSION]) + encode([line.type, *_convert_from_json(line.entry)])
         verdict = encode(list(line.verdict.values()))
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise VerificationError(f"a field is malformed: {error}") from error

@@ -6,19 +6,16 @@ from functools import lru_cache
 from typing import get_args
 
 from ruvera.election.entries import (
-    ENTRY_VERSION,
     ClusterReassigned,
-    ConsensusEntry,
     Entry,
     Verdict,
     decode_entry,
     decode_verdict,
     encode_verdict,
-    get_entry_version,
     try_decode_entry,
 )
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError, InvariantError, VerificationError
+from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.snapshot import SnapshotCodec
@@ -71,31 +68,13 @@ class ElectionMachine:
         """Call `listener` once after each commit, however many entries it has."""
         self._commit_listeners.append(listener)
 
-    def verify_upgrade(self) -> None:
-        """Raise InputError if the replayed log is an older release's unfinished close.
-
-        Its servers may have signed or decrypted under rules that this release does not follow.
-        """
-        state = self._get_speculative_state()
-        is_closing = state.grace_ended_index is not None or state.closed_index is not None
-        is_finished = len(state.decryption_shares) >= state.manifest.decryption_threshold
-        if state.min_entry_version < ENTRY_VERSION and is_closing and not is_finished:
-            raise InputError(
-                "voting ended under an earlier release, and this server's ledger has no result "
-                "yet. Run that release on every server until `ruvera result` succeeds, and "
-                "upgrade then. If the other servers already have the result, start this one "
-                "with an empty data directory, without `ruvera init`"
-            )
-
     def is_admissible(self, payload: bytes) -> bool:
         """Return whether `payload` decodes, and passes the checks that `is_vouched` skips."""
-        entry, version = try_decode_entry(payload), get_entry_version(payload)
-        # The answer must not depend on the state, which differs between a leader and a follower.
-        is_outdated = version < min(self.committed.manifest.version, ENTRY_VERSION)
-        if entry is None or (is_outdated and not isinstance(entry, ConsensusEntry)):
+        entry = try_decode_entry(payload)
+        if entry is None:
             return False
         try:
-            verify_admissibility(self.committed.manifest, entry, version)
+            verify_admissibility(self.committed.manifest, entry)
         except VerificationError:
             return False
         return True
@@ -113,12 +92,12 @@ class ElectionMachine:
             self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
             return known_verdict
         state = self._get_speculative_state()
-        entry, version = try_decode_entry(payload), get_entry_version(payload)
+        entry = try_decode_entry(payload)
         if known_verdict is None:
-            verdict = judge_entry(state, entry, version, is_vouched)
+            verdict = judge_entry(state, entry, is_vouched)
         else:
             verdict = _decode_known_verdict(known_verdict)
-        state.apply_entry(entry, verdict, version)
+        state.apply_entry(entry, verdict)
         self._uncommitted.append((payload, verdict, entry))
         return known_verdict or encode_verdict(verdict)
 
@@ -141,7 +120,7 @@ class ElectionMachine:
         while (index := self.committed.size) < size:
             payload, verdict, entry = self._uncommitted.popleft()
             entry = entry or try_decode_entry(payload)
-            self.committed.apply_entry(entry, verdict, get_entry_version(payload))
+            self.committed.apply_entry(entry, verdict)
             if entry is not None:
                 for listener in self._listeners[type(entry)]:
                     listener(index, entry, verdict)
@@ -180,5 +159,5 @@ class ElectionMachine:
             self._speculative = self.committed.create_copy()
             for payload, verdict, entry in self._uncommitted:
                 entry = entry or try_decode_entry(payload)
-                self._speculative.apply_entry(entry, verdict, get_entry_version(payload))
+                self._speculative.apply_entry(entry, verdict)
         return self._speculative

@@ -17,10 +17,7 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
 from ruvera.election.entries import (
-    ENTRY_VERSION,
-    EXPOSURE_ENTRY_VERSION,
     AbortRequested,
-    ClosePrepared,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
@@ -37,7 +34,6 @@ from ruvera.election.entries import (
     KeyShareConfirmed,
     OfficerWaived,
     Recovered,
-    RosterRecorded,
     SubtotalCommitted,
     TermStarted,
     Verdict,
@@ -46,7 +42,6 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.failed_reservations import FailedReservations
 from ruvera.ledger.incidents import IncidentCounts
-from ruvera.ledger.legacy_state import LegacyState
 from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
@@ -73,7 +68,6 @@ _MUTABLE_TYPES = (
     AmendmentLog,
     FailedReservations,
     IncidentCounts,
-    LegacyState,
     OutageLog,
     EncryptedTotal,
     TurnoutHistogram,
@@ -96,8 +90,7 @@ class OpenCluster(Record, frozen=True):
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
     `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
-    whether that entry has a certificate. With `predates_proofs`, an earlier release may have run
-    the cluster, so its rule counts the abort. With `needs_proof`, no budget replaces that entry.
+    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry.
     """
 
     coordinator: int
@@ -111,7 +104,6 @@ class OpenCluster(Record, frozen=True):
     amendment_count: int = 0
     proved_voters: tuple[int, ...] | None = None
     is_set_proved: bool = False
-    predates_proofs: bool = False
     needs_proof: bool = False
 
     def has_unproved_surplus(self, roster_voters: Iterable[int]) -> bool:
@@ -136,11 +128,6 @@ class ElectionState:
         self.manifest = manifest
         self.size = 0
         self.phase = Phase.KEY_GENERATION
-        # Older entries have weaker rules, so a ledger never returns to them.
-        self.min_entry_version = min(manifest.version, ENTRY_VERSION)
-        # Whether an entry has shown that the coordinators run a release that submits proofs.
-        self.has_exposure_proofs = False
-        self.legacy = LegacyState(manifest)
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
         # The accepted entries other than ClusterOpened and SubtotalCommitted.
@@ -164,7 +151,7 @@ class ElectionState:
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
         self.abort_requests: dict[bytes, AbortRequested] = {}
-        # These three cover the clusters that have a ClusterOpened entry of version 2 or later.
+        # These three cover the clusters that have a ClusterOpened entry.
         self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
         self.abort_count = 0
         self._failure_scores = FailureScores(manifest.fault_limit)
@@ -177,7 +164,6 @@ class ElectionState:
         self._voters = VoterTable(manifest.roll_size)
         self._absences = IncidentCounts(manifest)
         self._reports = IncidentCounts(manifest)
-        # Only the verdicts of versions 1 and 2 depend on these. See `get_exposure_count`.
         self.exposures = IncidentCounts(manifest)
         self.failed_reservations = FailedReservations(manifest.fault_limit)
 
@@ -234,14 +220,12 @@ class ElectionState:
         ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
         has_exposed_voter = not self.exposures.counts.keys().isdisjoint(voters)
         is_early = ballot_count < PROVED_BALLOT_COUNT
-        return self.has_exposure_proofs and (is_early or has_exposed_voter)
+        return is_early or has_exposed_voter
 
     def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
         """Return the Unix time at which the grace ends, unless it is paused or extended again."""
         outages = [*self.outages, *unreported_outages]
         end_s = compute_grace_end_s(self.closes_at_s, self.manifest.grace_s, outages)
-        if self.manifest.version < ENTRY_VERSION:
-            return end_s
         # Each change voids the statements on the end, so it must be worth more than a new attempt.
         unpaused_end_s = self.closes_at_s + self.manifest.grace_s
         return unpaused_end_s + ceil(round(end_s - unpaused_end_s, 3))
@@ -295,7 +279,7 @@ class ElectionState:
             return False
         if cluster.opening is None or cluster.proved_voters is not None:
             return True
-        if cluster.predates_proofs or cluster.needs_proof:
+        if cluster.needs_proof:
             return False
         coordinator = cluster.opening.coordinator
         reserved_count = sum(
@@ -328,14 +312,9 @@ class ElectionState:
                 setattr(result, name, copy(value))
         return result
 
-    def apply_entry(
-        self, entry: Entry | None, verdict: Verdict, version: int = ENTRY_VERSION
-    ) -> None:
+    def apply_entry(self, entry: Entry | None, verdict: Verdict) -> None:
         """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
         if verdict.is_accepted:
-            if version > self.min_entry_version:
-                self.min_entry_version = min(version, ENTRY_VERSION)
-                self.has_exposure_proofs |= version == EXPOSURE_ENTRY_VERSION
             # Every server applies these two twice for each cluster, and `match` is slower.
             if type(entry) is ClusterOpened:
                 self._open_cluster(entry, verdict)
@@ -366,8 +345,6 @@ class ElectionState:
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
                 self._update_prefix_digest()
-            case RosterRecorded():
-                self.legacy.recorded_voters[entry.cluster_id] = entry.voter_indexes
             case ExposureProved():
                 self._record_exposure_proof(entry)
             case AbortRequested():
@@ -389,10 +366,9 @@ class ElectionState:
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
                 self.unconfirmed_recovery = None
-            case ClosePrepared():
-                self.legacy.prepared_term = entry.term
             case ElectionClosed():
-                self._close_election(entry)
+                self.phase = Phase.CLOSED
+                self.closed_index, self.closing_entry = self.size, entry
             case DecryptionShared():
                 self.decryption_shares[entry.server] = entry.share
                 if len(self.decryption_shares) == self.manifest.decryption_threshold:
@@ -407,7 +383,7 @@ class ElectionState:
             # The recovery may have dropped its proof.
             self.open_clusters[cluster_id] = replace(cluster, needs_proof=False)
         is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
-        if is_amendable and self.min_entry_version == ENTRY_VERSION:
+        if is_amendable:
             self.unconfirmed_recovery, self.is_officer_waived = entry, False
 
     def _apply_amendment(self, entry: Amended) -> None:
@@ -430,23 +406,17 @@ class ElectionState:
         if verdict.unreserved_voters:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
         number = self._voters.reserve_voters(cluster_id, voters)
-        opening = None
-        if self.min_entry_version > 1:
-            opening = entry
-            self.opening_counts[entry.coordinator] += 1
-        if self.min_entry_version == 2:
-            self.legacy.opening_leaders[cluster_id] = self.leader
+        self.opening_counts[entry.coordinator] += 1
         self.open_clusters[cluster_id] = OpenCluster(
             entry.coordinator,
             0,
             voters,
             entry.holders,
-            opening,
+            entry,
             self.prefix_digest,
             number,
             self.size,
             len(self.amendments.entries),
-            predates_proofs=not self.has_exposure_proofs,
             needs_proof=self.needs_roster_proof(voters),
         )
         if self.grace_started_index is not None:
@@ -466,7 +436,7 @@ class ElectionState:
             cluster, proved_voters=voters, is_set_proved=bool(entry.certificate)
         )
         has_surplus = not entry.certificate and voters != cluster.reserved_voters
-        if has_surplus and cluster.opening and self.legacy.find_forger(cluster.opening) is None:
+        if has_surplus and cluster.opening:
             coordinator = cluster.opening.coordinator
             self._failure_scores = self._failure_scores.add_failure(coordinator, SUSPENSION_SCORE)
 
@@ -491,11 +461,9 @@ class ElectionState:
         cluster = self.open_clusters[entry.cluster_id]
         opening, voters = cluster.opening, set(cluster.reserved_voters)
         if not verdict.is_dissolved:
-            self._expose_voters(entry.cluster_id, opening, voters)
+            self._expose_voters(entry.cluster_id)
         if opening is not None:
             servers = [opening.coordinator, opening.lobby]
-            if (forger := self.legacy.find_forger(opening)) is not None:
-                servers, voters = [forger], set()
             score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
             for server in dict.fromkeys(servers):
                 if server is not None:
@@ -506,38 +474,25 @@ class ElectionState:
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
 
-    def _expose_voters(
-        self, cluster_id: bytes, opening: ClusterOpened | None, voters: set[int]
-    ) -> None:
-        """Count an abort of `voters` without a dissolve proof. Proved ones need no budget."""
+    def _expose_voters(self, cluster_id: bytes) -> None:
+        """Count an abort without a dissolve proof. Proved voters need no budget."""
         cluster = self.open_clusters[cluster_id]
         if cluster.proved_voters is not None:
             self.exposures.add_incidents(None, cluster.proved_voters)
-            return
-        recorded_voters = voters.intersection(self.legacy.recorded_voters.get(cluster_id, ()))
-        self.exposures.add_incidents(None, recorded_voters)
-        may_count = cluster.predates_proofs or self.is_exposure_covered(cluster_id)
-        if may_count and self.legacy.find_forger(opening) is None:
-            self.exposures.add_incidents(opening, voters - recorded_voters)
+        elif self.is_exposure_covered(cluster_id):
+            self.exposures.add_incidents(cluster.opening, cluster.reserved_voters)
 
     def _end_cluster(self, cluster_id: bytes, freed_voters: Collection[int]) -> None:
         """Remove an open cluster. Its reserved voters are counted, except for `freed_voters`."""
         cluster = self.open_clusters.pop(cluster_id)
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
-            if freed_voters and self.min_entry_version == ENTRY_VERSION:
+            if freed_voters:
                 self.failed_reservations.add_failures(cluster.opening, freed_voters, self.size)
         self._cluster_end_indexes[cluster_id] = self.size
         self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)
-        self.legacy.remove_cluster(cluster_id)
         self._voters.end_cluster(cluster.number, freed_voters, self.size)
-
-    def _close_election(self, entry: ElectionClosed) -> None:
-        for cluster_id, cluster in list(self.open_clusters.items()):
-            self._end_cluster(cluster_id, cluster.reserved_voters)
-        self.phase = Phase.CLOSED
-        self.closed_index, self.closing_entry = self.size, entry
 
     def _decrypt_total(self) -> None:
         """Set `counts`, or `decryption_error` if a forged subtotal made the sum impossible."""

@@ -1,14 +1,14 @@
 """The digests that the cluster protocol signs or binds its proofs to."""
 
 from ruvera.crypto.hashing import hash_fields
-from ruvera.election.limits import get_commitment_digest_size
+from ruvera.election.limits import COMMITMENT_DIGEST_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.protocol.frames import JoinHeader, SealedBallot
 
 
 def compute_commitment_digest(manifest: Manifest, ballot: SealedBallot) -> bytes:
     """Return the digest by which the ledger and the receipt name a ballot commitment."""
-    return hash_fields("commitment", ballot.commitments)[: get_commitment_digest_size(manifest)]
+    return hash_fields("commitment", ballot.commitments)[:COMMITMENT_DIGEST_SIZE]
 
 
 def compute_ballot_digest(manifest: Manifest, ballot: SealedBallot) -> bytes:

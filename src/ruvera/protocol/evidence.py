@@ -273,6 +273,6 @@ def extract_certificate(cluster_id: bytes, evidence: bytes) -> Certificate:
 
 
 def has_committed_digests(entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
-    """Return whether `entry` names these parts. A version 1 entry names only its draft."""
-    is_completion_valid = entry.completion_digest in (None, compute_completion_digest(completion))
+    """Return whether `entry` names these parts."""
+    is_completion_valid = entry.completion_digest == compute_completion_digest(completion)
     return is_completion_valid and compute_draft_digest(draft) == entry.subtotal.draft_digest

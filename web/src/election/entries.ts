@@ -5,7 +5,7 @@ import { VerificationError } from "../errors.ts";
 import { Bytes, Bytes32, decodeMessage, defineRecordPrefix, Index } from "../serialization.ts";
 import { DissolveProof } from "./cluster.ts";
 
-const ENTRY_VERSIONS = [1, 2, 3];
+const ENTRY_VERSION = 5;
 
 const Subtotal = defineRecordPrefix({
   clusterId: Bytes32,
@@ -30,9 +30,9 @@ const Entry = z.union([
 export type Entry = z.output<typeof Entry>;
 
 export function decodeEntry(payload: Uint8Array): Entry {
-  if (!ENTRY_VERSIONS.includes(payload[0] ?? 0)) {
+  if (payload[0] !== ENTRY_VERSION) {
     throw new VerificationError(
-      `unsupported ledger entry version ${String(payload[0])}; expected ${ENTRY_VERSIONS.join(" or ")}`,
+      `unsupported ledger entry version ${String(payload[0])}; expected ${ENTRY_VERSION}`,
     );
   }
   return decodeMessage(Entry, payload.subarray(1), "ledger entry");

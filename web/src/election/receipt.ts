@@ -9,7 +9,7 @@ import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkp
 import { getCommitmentDigestSize } from "./limits.ts";
 import type { Manifest } from "./manifest.ts";
 
-export const RECEIPT_VERSION = 2;
+export const RECEIPT_VERSION = 3;
 
 function defineReceipt(bytes: BytesSchema) {
   return z.strictObject({
@@ -43,14 +43,10 @@ export async function verifyElectionKey(manifest: Manifest, proven: ProvenEntry)
 
 /** Returns what `receipt` proves about the election of `manifest`, or throws VerificationError. */
 export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promise<ReceiptDetails> {
-  if (receipt.version < 1 || receipt.version > RECEIPT_VERSION) {
+  if (receipt.version !== RECEIPT_VERSION) {
     throw new VerificationError(
-      `unsupported receipt version ${receipt.version}; expected 1 to ${RECEIPT_VERSION}`,
+      `unsupported receipt version ${receipt.version}; expected ${RECEIPT_VERSION}`,
     );
-  }
-  // No signature covers the version, so a gateway could otherwise change it.
-  if (receipt.version === 1 && receipt.entry.checkpoint.kind !== undefined) {
-    throw new VerificationError("the checkpoint of a version 1 receipt must have no kind");
   }
   if (!equalBytes(receipt.manifest_digest, manifest.digest)) {
     throw new VerificationError("the receipt belongs to another election");

@@ -10,53 +10,42 @@ from typing import Any
 from ruvera.election import entries
 from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
 from ruvera.election.entries import (
-    CONSENSUS_ENTRY_VERSION,
-    ENTRY_VERSION,
-    ConsensusEntry,
     Entry,
     Rejection,
     Verdict,
 )
 from ruvera.errors import VerificationError
-from ruvera.ledger.rules import closing, clusters, exposure, keys, recovery, version_1, version_2
+from ruvera.ledger.rules import closing, clusters, exposure, keys, recovery
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
-# The phases of an entry type, and its judge, which also takes the entry's version.
-_Rules = dict[type[Entry], tuple[Collection[Phase], Callable[[ElectionState, Any, int], Verdict]]]
+# The phases of an entry type, and its judge.
+_Rules = dict[type[Entry], tuple[Collection[Phase], Callable[[ElectionState, Any], Verdict]]]
 
 
-def judge_entry(
-    state: ElectionState,
-    entry: Entry | None,
-    version: int = ENTRY_VERSION,
-    is_vouched: bool = False,
-) -> Verdict:
+def judge_entry(state: ElectionState, entry: Entry | None, is_vouched: bool = False) -> Verdict:
     """Return the verdict on `entry` as the next entry of `state`; None is a malformed payload.
 
     `is_vouched` skips `verify_admissibility`, which the entry must then be known to pass.
     """
-    is_outdated = version < state.min_entry_version and not (
-        version == CONSENSUS_ENTRY_VERSION and isinstance(entry, ConsensusEntry)
-    )
-    if entry is None or is_outdated:
+    if entry is None:
         return Verdict(Rejection.MALFORMED)
-    phases, judge = _RULES_BY_VERSION[version][type(entry)]
+    phases, judge = _RULES[type(entry)]
     if state.phase not in phases:
         return Verdict(Rejection.WRONG_PHASE)
     try:
         if not is_vouched:
-            verify_admissibility(state.manifest, entry, version)
-        return judge(state, entry, version)
+            verify_admissibility(state.manifest, entry)
+        return judge(state, entry)
     except VerificationError:
         return Verdict(Rejection.VERIFICATION_FAILED)
 
 
-def _accept_entry(_state: ElectionState, _entry: Entry, _version: int) -> Verdict:
+def _accept_entry(_state: ElectionState, _entry: Entry) -> Verdict:
     return Verdict()
 
 
-def _judge_amended(state: ElectionState, entry: Amended, _version: int) -> Verdict:
+def _judge_amended(state: ElectionState, entry: Amended) -> Verdict:
     return Verdict(judge_amendment(state, entry))
 
 
@@ -77,6 +66,7 @@ _RULES: _Rules = {
     Amended: (_KEY_GENERATION + _OPEN, _judge_amended),
     entries.ClusterOpened: (_OPEN, clusters.judge_cluster_opened),
     entries.ClusterReassigned: (_OPEN, clusters.judge_cluster_reassigned),
+    entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved),
     entries.SubtotalCommitted: (_OPEN, clusters.judge_subtotal_committed),
     entries.ClusterAborted: (_OPEN, clusters.judge_cluster_aborted),
     entries.AbortRequested: (_OPEN, clusters.judge_abort_requested),
@@ -85,27 +75,4 @@ _RULES: _Rules = {
     entries.GraceEnded: (_OPEN, closing.judge_grace_ended),
     entries.ElectionClosed: (_OPEN, closing.judge_election_closed),
     entries.DecryptionShared: ((Phase.CLOSED,), keys.judge_decryption_shared),
-}
-
-_VERSION_2_RULES: _Rules = {
-    entries.SubtotalCommitted: (_OPEN, version_2.judge_subtotal_committed),
-    entries.RosterRecorded: (_OPEN, version_2.judge_roster_recorded),
-    entries.ClosePrepared: (_OPEN, version_2.judge_close_prepared),
-    entries.ElectionClosed: (_OPEN, version_2.judge_election_closed),
-}
-
-_VERSION_1_RULES: _Rules = {
-    entries.KeyShareConfirmed: (_KEY_GENERATION, keys.judge_key_share_confirmed),
-    entries.ElectionOpened: (_KEY_GENERATION, version_1.judge_election_opened),
-    entries.ClusterReassigned: (_OPEN, clusters.judge_successor),
-    entries.SubtotalCommitted: (_OPEN, version_1.judge_subtotal_committed),
-    entries.ClusterAborted: (_OPEN, version_1.judge_cluster_aborted),
-    entries.ElectionClosed: (_OPEN, version_1.judge_election_closed),
-}
-
-_RULES_BY_VERSION: dict[int, _Rules] = {
-    1: _RULES | _VERSION_1_RULES,
-    2: _RULES | _VERSION_2_RULES,
-    3: _RULES,
-    4: _RULES | {entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved)},
 }

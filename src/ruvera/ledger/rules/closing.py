@@ -6,30 +6,28 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_downtime_reported(
-    state: ElectionState, entry: entries.DowntimeReported, version: int
-) -> Verdict:
+def judge_downtime_reported(state: ElectionState, entry: entries.DowntimeReported) -> Verdict:
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     if entry.sequence != state.outage_log.get_report_count(entry.server):
         return Verdict(Rejection.DUPLICATE)
     if entry.started_at_ms >= entry.ended_at_ms:
         return Verdict(Rejection.WRONG_TIME)
-    entries.verify_signed_entry(state.manifest, entry, entry.server, version)
+    entries.verify_signed_entry(state.manifest, entry, entry.server)
     return Verdict()
 
 
-def judge_grace_started(state: ElectionState, entry: entries.GraceStarted, version: int) -> Verdict:
+def judge_grace_started(state: ElectionState, entry: entries.GraceStarted) -> Verdict:
     if state.grace_started_index is not None:
         return Verdict(Rejection.DUPLICATE)
     if state.is_grace_blocked:
         return Verdict(Rejection.AWAITING_OFFICER)
     if entry.closes_at_ms != convert_to_ms(state.closes_at_s):
         return Verdict(Rejection.WRONG_TIME)
-    return judge_statements(state, entry, version)
+    return judge_statements(state, entry)
 
 
-def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded, version: int) -> Verdict:
+def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded) -> Verdict:
     if state.grace_started_index is None:
         return Verdict(Rejection.WRONG_PHASE)
     if state.grace_ended_index is not None:
@@ -38,14 +36,12 @@ def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded, version: 
         return Verdict(Rejection.AWAITING_OFFICER)
     if entry.ended_at_ms != convert_to_ms(state.compute_grace_end_s()):
         return Verdict(Rejection.WRONG_TIME)
-    return judge_statements(state, entry, version)
+    return judge_statements(state, entry)
 
 
-def judge_election_closed(
-    state: ElectionState, entry: entries.ElectionClosed, version: int
-) -> Verdict:
+def judge_election_closed(state: ElectionState, entry: entries.ElectionClosed) -> Verdict:
     if not state.is_total_final:
         return Verdict(Rejection.WRONG_PHASE)
     if entry.root != state.compute_closing_root():
         return Verdict(Rejection.WRONG_ROOT)
-    return judge_statements(state, entry, version)
+    return judge_statements(state, entry)

@@ -15,9 +15,7 @@ from ruvera.ledger.state import ElectionState
 MAX_OPEN_CLUSTER_COUNT = 500
 
 
-def judge_cluster_opened(
-    state: ElectionState, entry: entries.ClusterOpened, _version: int
-) -> Verdict:
+def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
     has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
     if has_ended or entry.cluster_id in state.open_clusters:
         return Verdict(Rejection.DUPLICATE)
@@ -39,17 +37,8 @@ def judge_cluster_opened(
     return Verdict(unreserved_voters=tuple(unreserved))
 
 
-def judge_cluster_reassigned(
-    state: ElectionState, entry: entries.ClusterReassigned, version: int
-) -> Verdict:
-    entries.verify_signed_entry(state.manifest, entry, state.leader, version)
-    return judge_successor(state, entry, version)
-
-
-def judge_successor(
-    state: ElectionState, entry: entries.ClusterReassigned, _version: int
-) -> Verdict:
-    """Return the verdict on `entry`, regardless of its signature."""
+def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
+    entries.verify_signed_entry(state.manifest, entry, state.leader)
     if state.get_cluster_end_index(entry.cluster_id) is not None:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
     verify_indexes([entry.coordinator], state.manifest.server_count)
@@ -60,19 +49,15 @@ def judge_successor(
     return Verdict() if entry.epoch == current_epoch + 1 else Verdict(Rejection.WRONG_EPOCH)
 
 
-def judge_subtotal_committed(
-    state: ElectionState, entry: entries.SubtotalCommitted, _version: int
-) -> Verdict:
-    if rejection := check_membership(state, entry.subtotal):
+def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:
+    if rejection := _check_membership(state, entry.subtotal):
         return Verdict(rejection)
     if entry.prefix_digest != state.open_clusters[entry.subtotal.cluster_id].prefix_digest:
         return Verdict(Rejection.WRONG_PREFIX)
     return Verdict()
 
 
-def judge_abort_requested(
-    state: ElectionState, entry: entries.AbortRequested, version: int
-) -> Verdict:
+def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -> Verdict:
     cluster = state.open_clusters.get(entry.cluster_id)
     if cluster is None:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
@@ -80,29 +65,22 @@ def judge_abort_requested(
         return Verdict(Rejection.DUPLICATE)
     if entry.requester not in (cluster.coordinator, state.leader):
         return Verdict(Rejection.VERIFICATION_FAILED)
-    entries.verify_signed_entry(state.manifest, entry, entry.requester, version)
+    entries.verify_signed_entry(state.manifest, entry, entry.requester)
     return Verdict()
 
 
-def judge_cluster_aborted(
-    state: ElectionState, entry: entries.ClusterAborted, version: int
-) -> Verdict:
+def judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) -> Verdict:
     """Require the consent of the members or of an honest server, so that no abort is censorship."""
-    return judge_dissolve_proof(state, entry) or judge_statements(state, entry, version)
-
-
-def judge_dissolve_proof(state: ElectionState, entry: entries.ClusterAborted) -> Verdict | None:
-    """Return the verdict on `entry`, or None if its cluster is open and it has no valid proof."""
     if entry.cluster_id not in state.open_clusters:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
     if entry.dissolve_proof is not None:
         with suppress(VerificationError):
             verify_dissolve_proof(state.manifest, entry.cluster_id, entry.dissolve_proof)
             return Verdict(is_dissolved=True)
-    return None
+    return judge_statements(state, entry)
 
 
-def check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Rejection | None:
+def _check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Rejection | None:
     """Enforce the minimum set size and disjoint sets."""
     cluster = state.open_clusters.get(subtotal.cluster_id)
     voters = subtotal.voter_indexes

@@ -10,7 +10,7 @@ _decode_roster = Decoder[Roster](Roster, "roster").decode
 _decode_certificate = Decoder[Certificate](Certificate, "certificate").decode
 
 
-def judge_exposure_proved(state: ElectionState, entry: ExposureProved, _version: int) -> Verdict:
+def judge_exposure_proved(state: ElectionState, entry: ExposureProved) -> Verdict:
     """Accept a cluster's first proof, and its first one with a certificate."""
     open_cluster = state.open_clusters.get(entry.cluster_id)
     if open_cluster is None:

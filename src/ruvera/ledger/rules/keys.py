@@ -17,22 +17,20 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt, version: int) -> Verdict:
+def judge_key_dealt(state: ElectionState, entry: entries.KeyDealt) -> Verdict:
     manifest = state.manifest
     if entry.dealer in state.dealings or entry.dealer in state.disqualified_dealers:
         return Verdict(Rejection.DUPLICATE)
     if len(state.dealings) >= manifest.decryption_threshold:
         return Verdict(Rejection.DEALER_SET_FULL)
-    digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing, version)
+    digest = entries.compute_dealing_digest(manifest.digest, entry.dealer, entry.dealing)
     verify_server_signature(manifest, entry.dealer, digest, entry.signature)
     context = compute_key_context(manifest.digest, entry.dealer)
     verify_dealing(context, entry.dealing, manifest.server_count, manifest.decryption_threshold)
     return Verdict()
 
 
-def judge_dealer_accused(
-    state: ElectionState, entry: entries.DealerAccused, _version: int
-) -> Verdict:
+def judge_dealer_accused(state: ElectionState, entry: entries.DealerAccused) -> Verdict:
     manifest = state.manifest
     dealing = state.dealings.get(entry.dealer)
     if dealing is None:
@@ -44,9 +42,7 @@ def judge_dealer_accused(
     return Verdict()
 
 
-def judge_key_share_confirmed(
-    state: ElectionState, entry: entries.KeyShareConfirmed, _version: int
-) -> Verdict:
+def judge_key_share_confirmed(state: ElectionState, entry: entries.KeyShareConfirmed) -> Verdict:
     if entry.server in state.confirmed_servers:
         return Verdict(Rejection.DUPLICATE)
     context = compute_key_context(state.manifest.digest, entry.server)
@@ -54,28 +50,17 @@ def judge_key_share_confirmed(
     return Verdict()
 
 
-def judge_election_opened(
-    state: ElectionState, entry: entries.ElectionOpened, version: int
-) -> Verdict:
-    rejection = check_election_key(state, entry, compute_opening_quorum(state.manifest))
-    return Verdict(rejection) if rejection else judge_statements(state, entry, version)
-
-
-def check_election_key(
-    state: ElectionState, entry: entries.ElectionOpened, quorum: int
-) -> Rejection | None:
-    """Require the key of the dealer set, and `quorum` confirmed shares of it."""
+def judge_election_opened(state: ElectionState, entry: entries.ElectionOpened) -> Verdict:
+    """Require the key of the dealer set, and a quorum of confirmed shares of it."""
     joint_key = state.get_joint_key()
-    if joint_key is None or len(state.confirmed_servers) < quorum:
-        return Rejection.NO_QUORUM
+    if joint_key is None or len(state.confirmed_servers) < compute_opening_quorum(state.manifest):
+        return Verdict(Rejection.NO_QUORUM)
     if entry.election_key != joint_key.public_key.encode():
-        return Rejection.VERIFICATION_FAILED
-    return None
+        return Verdict(Rejection.VERIFICATION_FAILED)
+    return judge_statements(state, entry)
 
 
-def judge_decryption_shared(
-    state: ElectionState, entry: entries.DecryptionShared, _version: int
-) -> Verdict:
+def judge_decryption_shared(state: ElectionState, entry: entries.DecryptionShared) -> Verdict:
     if entry.server in state.decryption_shares:
         return Verdict(Rejection.DUPLICATE)
     context = compute_key_context(state.manifest.digest, entry.server)

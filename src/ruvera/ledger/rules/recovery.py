@@ -13,20 +13,17 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_recovered(state: ElectionState, entry: entries.Recovered, _version: int) -> Verdict:
+def judge_recovered(state: ElectionState, entry: entries.Recovered) -> Verdict:
     manifest = state.manifest
-    is_older_manifest = manifest.version < entries.ENTRY_VERSION
     # A candidate chooses the index that its voters sign. Their votes end every earlier term.
-    is_outdated = entry.term < state.term and not is_older_manifest
-    if entry.index != state.size or is_outdated:
+    if entry.index != state.size or entry.term < state.term:
         return Verdict(Rejection.DUPLICATE)
-    quorum = manifest.decryption_threshold if is_older_manifest else manifest.quorum
     digest = entries.compute_recovery_digest(manifest.digest, entry.term, entry.index)
-    verify_server_signatures(manifest, digest, entry.statements, quorum)
+    verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
     return Verdict()
 
 
-def judge_voting_resumed(state: ElectionState, entry: VotingResumed, _version: int) -> Verdict:
+def judge_voting_resumed(state: ElectionState, entry: VotingResumed) -> Verdict:
     manifest = state.manifest
     if state.unconfirmed_recovery is None or entry.recovery_digest != state.recovery_digest:
         return Verdict(Rejection.WRONG_PHASE)
@@ -36,9 +33,7 @@ def judge_voting_resumed(state: ElectionState, entry: VotingResumed, _version: i
     return Verdict(None if is_complete else AmendmentRejection.WRONG_SEQUENCE)
 
 
-def judge_officer_waived(
-    state: ElectionState, entry: entries.OfficerWaived, version: int
-) -> Verdict:
+def judge_officer_waived(state: ElectionState, entry: entries.OfficerWaived) -> Verdict:
     if not state.is_grace_blocked or entry.recovery_digest != state.recovery_digest:
         return Verdict(Rejection.WRONG_PHASE)
-    return judge_statements(state, entry, version)
+    return judge_statements(state, entry)

@@ -14,7 +14,7 @@ from ruvera.election.limits import (
 )
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.dealing import CollectingDeals
-from ruvera.node.coordinator.finishing import Certifying, Dissolving, Releasing
+from ruvera.node.coordinator.finishing import Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster
@@ -103,11 +103,11 @@ class Polling(RoundStage):
         may_count = self.round.context.may_count_ballots
         if self._recovered is None:
             self._search_draft()
-        elif may_count and (next_stage := self._select_finishing_stage(*self._recovered, idle_s)):
+        elif may_count and self._may_finish(*self._recovered, idle_s):
             replication, confirmations = self._recovered
             self.round.replication = replication
             replication.send_draft()
-            self.round.enter_stage(next_stage(self.round, replication, confirmations))
+            self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
         if may_count and self._recovered_roster is not None and self._can_resume():
@@ -155,17 +155,14 @@ class Polling(RoundStage):
         self.round.restrict_members(start.tickets)
         self.round.enter_stage(CollectingDeals(self.round, own_index, start, roster.deals))
 
-    def _select_finishing_stage(
+    def _may_finish(
         self, replication: EvidenceReplication, confirmations: ConfirmationCollector, idle_s: float
-    ) -> type[Certifying | Releasing] | None:
+    ) -> bool:
         state, draft = self.round.context.state, replication.verified_draft
         count = len(confirmations.signatures)
-        if is_set_releasable(state, self.round.cluster_id, draft.draft):
-            return Certifying if self._can_certify(draft.cluster, count, idle_s) else None
-        # No holder would sign a permit. Release 0.4.0 needed none, and neither does a repetition.
-        cluster = state.open_clusters.get(self.round.cluster_id)
-        is_released = min(count, self._count_releases()) >= draft.cluster.threshold
-        return Releasing if cluster and cluster.predates_proofs and is_released else None
+        # No holder would sign a permit for any other set.
+        is_releasable = is_set_releasable(state, self.round.cluster_id, draft.draft)
+        return is_releasable and self._can_certify(draft.cluster, count, idle_s)
 
     def _count_releases(self) -> int:
         return sum(answer.has_released for answer in self._answers.values())

@@ -1,7 +1,7 @@
 """The layout of the evidence table.
 
 A part's key is the cluster ID, a suffix for its kind, and its digest, so no write can replace a
-part with other content. Releases 0.1.0 and 0.2.0 wrote keys without the digest.
+part with other content.
 """
 
 from ruvera.election.entries import compute_completion_digest
@@ -37,6 +37,6 @@ def build_evidence_writes(cluster_id: bytes, draft: bytes, completion: bytes | N
 
 def _read_part(storage: Storage, prefix: bytes, digest: bytes | None) -> bytes | None:
     if digest is not None:
-        return storage.get(Table.EVIDENCE, prefix + digest) or storage.get(Table.EVIDENCE, prefix)
+        return storage.get(Table.EVIDENCE, prefix + digest)
     rows = storage.scan(Table.EVIDENCE, prefix, 1)
     return next((value for key, value in rows if key.startswith(prefix)), None)

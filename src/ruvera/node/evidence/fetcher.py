@@ -5,11 +5,9 @@ from dataclasses import dataclass, field
 from math import inf
 
 from ruvera.election.entries import SubtotalCommitted
-from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
-from ruvera.node.evidence.store import verify_cluster_draft
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import encode_evidence, has_committed_digests
 
@@ -66,7 +64,7 @@ class EvidenceFetcher:
         def accept_response(response: EvidenceResponse) -> bool:
             if response.draft is None or response.completion is None:
                 return False
-            if not self._is_evidence_of(entry, response.draft, response.completion):
+            if not has_committed_digests(entry, response.draft, response.completion):
                 return False
             self._denial_times_s.pop(subtotal.cluster_id, None)
             callback(encode_evidence(response.draft, response.completion))
@@ -126,17 +124,6 @@ class EvidenceFetcher:
 
     def _record_contact(self, server: int) -> None:
         self._first_request_times_s.pop(server, None)
-
-    def _is_evidence_of(self, entry: SubtotalCommitted, draft: bytes, completion: bytes) -> bool:
-        if not has_committed_digests(entry, draft, completion):
-            return False
-        if entry.completion_digest is not None:
-            return True
-        try:
-            verified = verify_cluster_draft(self._context, entry.subtotal.cluster_id, draft)
-            return verified.verify_completion(completion) == entry.subtotal
-        except VerificationError:
-            return False
 
     def _ask_next_candidate(self, search: Search) -> None:
         if search.candidates:
