@@ -74,7 +74,8 @@ def test_voter_page_of_200_servers_is_under_150_kb():
 def test_markup_in_the_question_stays_text():
     question = '</script><!--<script>alert("$title")</script> \u00f1'
     site = build_site(replace_question(ELECTION.manifest, text=question), ["a", "b", "c"])
-    assert extract_site_data(site["index.html"].decode())["manifest"]["question"] == question
+    [pinned_question] = extract_site_data(site["index.html"].decode())["manifest"]["questions"]
+    assert pinned_question["wordings"][0]["text"] == question
     assert b"<script>alert" not in site["index.html"]
 
 

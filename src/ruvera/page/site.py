@@ -16,6 +16,7 @@ from ruvera.crypto.group import Point
 from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.files import read_bounded_file
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.question import Question, Wording
 from ruvera.errors import InputError
 from ruvera.page.translation import Translation, complete_translations, decode_translation
 
@@ -60,7 +61,7 @@ def build_site(
         fields = {
             "language": translations[0].language,
             "direction": translations[0].direction,
-            "title": translations[0].messages["site.name"],
+            "title": manifest.organization or translations[0].messages["site.name"],
             "no_script": translations[0].messages["site.no_script"],
             "policy": _build_policy(server_urls, script, style),
         }
@@ -89,12 +90,11 @@ def pin_manifest(
     return {
         "version": manifest.version,
         "digest": manifest.digest,
-        "question": manifest.questions[0].text,
-        "options": manifest.options,
+        "organization": manifest.organization,
+        "questions": list(map(_describe_question, manifest.questions)),
         "slotCount": manifest.slot_count,
         "opensAtS": manifest.opens_at_s,
         "closesAtS": manifest.closes_at_s,
-        "rules": _describe_rules(manifest.questions[0].rules),
         "helpContact": manifest.help_contact,
         "officerKey": manifest.officer_key,
         "electionKey": election_key and election_key.encode(),
@@ -107,6 +107,20 @@ def pin_manifest(
             {"name": item.name, "region": item.region, "url": url, "signingKey": item.signing_key}
             for item, url in zip(manifest.servers, server_urls, strict=True)
         ],
+    }
+
+
+def _describe_question(question: Question) -> dict[str, object]:
+    return {
+        "wordings": [
+            {name: getattr(wording, name) for name in Wording.__struct_fields__}
+            for wording in (question, *question.translations)
+        ],
+        "minChoices": question.min_choices,
+        "maxChoices": question.max_choices,
+        "exclusiveOptions": question.exclusive_options,
+        "shuffledOptions": question.shuffled_options,
+        "rules": _describe_rules(question.rules),
     }
 
 

@@ -2,6 +2,7 @@
 
 import * as z from "zod/mini";
 import { Base64Bytes, Index } from "../serialization.ts";
+import { Question } from "./question.ts";
 
 const Server = z.object({
   name: z.string(),
@@ -11,30 +12,14 @@ const Server = z.object({
 });
 export type Server = z.output<typeof Server>;
 
-/** A numerator and a denominator in decimal, since either may exceed 2 ** 53. */
-const Fraction = z.tuple([z.string(), z.string()]);
-
-const Rules = z.object({
-  /** Null for a plurality vote. */
-  requiredFraction: z.nullable(Fraction),
-  areBlanksCounted: z.boolean(),
-  /** These count only as turnout. */
-  uncountedOptions: z.array(Index),
-  isOfAllMembers: z.boolean(),
-  tie: z.enum(["pass", "reject"]),
-  quorumBallotCount: Index,
-  quorumFraction: z.nullable(Fraction),
-});
-
 export const Manifest = z.object({
   version: Index,
   digest: Base64Bytes,
-  question: z.string(),
-  options: z.array(z.string()),
+  organization: z.string(),
+  questions: z.tuple([Question], Question),
   slotCount: Index,
   opensAtS: z.number(),
   closesAtS: z.number(),
-  rules: Rules,
   helpContact: z.string(),
   officerKey: z.nullable(Base64Bytes),
   /** Verified by the page's builder. If it is null, each device verifies its gateway's proof. */

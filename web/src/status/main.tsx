@@ -1,5 +1,5 @@
 import "../polyfills.ts";
-import { renderPage } from "../ui/layout.tsx";
+import { renderPage, siteName } from "../ui/layout.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatTime, translate } from "../ui/translation.ts";
 import { ConductCard } from "./conduct-card.tsx";
@@ -56,5 +56,5 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
   );
 }
 
-document.title = `${translate("status.title")} · ${translate("site.name")}`;
+document.title = `${translate("status.title")} · ${siteName}`;
 renderPage("status", <StatusApp />);

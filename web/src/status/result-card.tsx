@@ -1,12 +1,13 @@
+import { getItem } from "../arrays.ts";
 import { Message } from "../ui/message.tsx";
-import { manifest } from "../ui/site.ts";
+import { questions } from "../ui/question.tsx";
 import { formatCount, formatPercent, translate } from "../ui/translation.ts";
 import { RecordLinks } from "./record-links.tsx";
 import { computeRequiredVotes, getRuleName, roundFraction } from "./rules.ts";
 import type { Result } from "../client/api-types.ts";
 import type { Server } from "../election/manifest.ts";
 
-const { options, rules } = manifest;
+const { options, rules } = getItem(questions, 0);
 
 /** `server` reported `result`. It is undefined for the result in the site's final files. */
 export function ResultCard({ result, server }: { result: Result; server: Server | undefined }) {

@@ -1,8 +1,6 @@
 /** The thresholds that explain a decision, as `ruvera.election.result` applies them. */
 
-import type { Manifest } from "../election/manifest.ts";
-
-type Rules = Manifest["rules"];
+import type { Rules } from "../election/rules.ts";
 
 export function getRuleName({ requiredFraction, areBlanksCounted, isOfAllMembers }: Rules) {
   if (isOfAllMembers) return "members";

@@ -1,6 +1,6 @@
 import type { Status } from "../client/api-types.ts";
 import { Notice, type Tone } from "../ui/layout.tsx";
-import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
+import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SearchFailure } from "./server-search.ts";
@@ -63,7 +63,7 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
         </button>
       )}
       <div>
-        <h1>{questionExcerpt}</h1>
+        <h1 lang={summary.language}>{summary.excerpt}</h1>
         <QuestionDisclosure />
       </div>
     </section>

@@ -10,13 +10,15 @@ interface ChartProps {
 
 export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { memberCount: number }) {
   const count = turnout.ballot_count;
-  const quorum = computeQuorum(manifest.rules, memberCount);
+  const quorum = computeQuorum(manifest.questions[0].rules, memberCount);
   return (
     <section class="card">
       <h2>{translate("turnout.title")}</h2>
       <div>
         <p class="figure">
-          {formatPercent(roundFraction(count, memberCount, manifest.rules.quorumFraction))}
+          {formatPercent(
+            roundFraction(count, memberCount, manifest.questions[0].rules.quorumFraction),
+          )}
         </p>
         <p>{translate("turnout.count", { count, total: memberCount })}</p>
         {quorum > 0 && (

@@ -3,8 +3,9 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type ComponentChildren, render } from "preact";
 import { Icon, type IconName } from "./icon.tsx";
+import { LanguageLinks } from "./language-links.tsx";
 import { Message } from "./message.tsx";
-import { manifest, translations } from "./site.ts";
+import { manifest } from "./site.ts";
 import { formatDigest, translate, translation } from "./translation.ts";
 
 const PAGES = [
@@ -16,6 +17,8 @@ type PageName = (typeof PAGES)[number]["name"];
 /** Only "success" is green, and the voter page uses it only for a verified receipt. */
 export type Tone = "neutral" | "warning" | "success";
 
+export const siteName = manifest.organization || translate("site.name");
+
 const root = document.body.appendChild(document.createElement("div"));
 
 /** Synchronously shows `content`, in place of that of an earlier call. */
@@ -26,6 +29,7 @@ export function renderPage(currentPage: PageName, content: ComponentChildren): v
   render(
     <>
       <Header currentPage={currentPage} />
+      <LanguageLinks />
       <main>{content}</main>
       <Footer />
     </>,
@@ -38,7 +42,7 @@ function Header({ currentPage }: { currentPage: PageName }) {
     <header>
       <p class="brand">
         <Icon name="ballot" />
-        {translate("site.name")}
+        <bdi>{siteName}</bdi>
       </p>
       <nav aria-label={translate("site.navigation")}>
         {PAGES.map(({ name, path }) => (
@@ -62,20 +66,6 @@ function Footer() {
         <p class="help">
           <Message id="site.help" values={{ contact: manifest.helpContact }} />
         </p>
-      )}
-      {translations.length > 1 && (
-        <nav aria-label={translate("site.language")}>
-          {translations.map(({ language, name }) => (
-            <a
-              key={language}
-              href={`?lang=${language}`}
-              lang={language}
-              aria-current={language === translation.language || undefined}
-            >
-              {name}
-            </a>
-          ))}
-        </nav>
       )}
       <p>{translate("site.fingerprint")}</p>
       <Digest value={bytesToHex(manifest.digest)} />

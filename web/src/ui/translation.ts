@@ -5,17 +5,22 @@ import { translations } from "./site.ts";
 
 export type MessageKey = keyof typeof english.messages;
 
-function selectTranslation() {
+/** Returns the item in the reader's language, else in one of `fallbackTags`, else the first. */
+export function selectByLanguage<T extends { language: string }>(
+  items: readonly [T, ...T[]],
+  ...fallbackTags: string[]
+): T {
   const preferences = [
     ...new URLSearchParams(location.search).getAll("lang"),
     ...navigator.languages,
+    ...fallbackTags,
   ];
   const candidates = preferences.flatMap((tag) => [
-    ...translations.filter(({ language }) => language === tag),
-    ...translations.filter(({ language }) => getScriptTag(language) === getScriptTag(tag)),
-    ...translations.filter(({ language }) => getPrimarySubtag(language) === getPrimarySubtag(tag)),
+    ...items.filter(({ language }) => language === tag),
+    ...items.filter(({ language }) => getScriptTag(language) === getScriptTag(tag)),
+    ...items.filter(({ language }) => getPrimarySubtag(language) === getPrimarySubtag(tag)),
   ]);
-  return candidates[0] ?? translations[0];
+  return candidates[0] ?? items[0];
 }
 
 /** Returns the language and its likely script, such as "zh-Hant" for "zh-TW". */
@@ -32,7 +37,7 @@ function getPrimarySubtag(tag: string): string {
   return tag.replace(/-.*/, "");
 }
 
-export const translation = selectTranslation();
+export const translation = selectByLanguage(translations);
 // The reader's regional variant of the page's language decides the order of day and month.
 const locale =
   navigator.languages.find(

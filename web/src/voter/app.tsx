@@ -1,4 +1,5 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { Answers } from "../election/question.ts";
 import type { SessionView } from "../worker/views.ts";
 import { BallotScreen } from "./ballot-screen.tsx";
 import { CastingScreen, LoadingScreen, OtherTabScreen } from "./casting-screen.tsx";
@@ -60,7 +61,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     setCode(newCode);
     void callSession((session) => session.open(newCode, castId.current));
   };
-  const castBallot = (choice: number) => {
+  const castBallot = (answers: Answers) => {
     // The storage event of another member's code may not have arrived yet.
     if (isTabSuperseded()) {
       requireOwnerConfirmation();
@@ -69,7 +70,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     const newCastId = (castId.current = crypto.randomUUID());
     saveContent({ code, isCasting: true, castId: newCastId });
     updateState({ view: { kind: "casting", stage: "idle", isConnected: false, waitReason: null } });
-    void callSession((session) => session.cast(choice, newCastId));
+    void callSession((session) => session.cast(answers, newCastId));
   };
   const finishSession = () => {
     void callSession((session) => session.finish()).finally(() => {

@@ -1,128 +1,112 @@
-import { useContext, useLayoutEffect, useState } from "preact/hooks";
-import { Fact, Notice } from "../ui/layout.tsx";
-import { QuestionDetails, questionHeading } from "../ui/question.tsx";
-import { manifest } from "../ui/site.ts";
-import { formatDateTime, translate } from "../ui/translation.ts";
-import { OtherCodeButton, QuestionFact, Screen, SessionContext } from "./screen.tsx";
+import { useContext, useLayoutEffect, useMemo, useState } from "preact/hooks";
+import { getItem, zipArrays } from "../arrays.ts";
+import { type Answers, isValidAnswer } from "../election/question.ts";
+import { questions, soleQuestion } from "../ui/question.tsx";
+import { translate } from "../ui/translation.ts";
+import { GraceNotice } from "./grace-notice.tsx";
+import { getHeadingId, QuestionField } from "./question-field.tsx";
+import { PLURAL_SUFFIX, ReviewScreen } from "./review-screen.tsx";
+import { OtherCodeButton, Screen, SessionContext } from "./screen.tsx";
+import { computeOptionOrder } from "./selection.ts";
 
 const REVIEW_HISTORY_STATE = "review";
 
-/** Lets the voter choose and review. The page holds the choice only while this is mounted. */
+/** Lets the voter choose and review. The page holds the answers only while this is mounted. */
 export function BallotScreen({
   onCast,
   onCancel,
 }: {
-  onCast: (choice: number) => void;
+  onCast: (answers: Answers) => void;
   onCancel: () => void;
 }) {
-  const [choice, setChoice] = useState<number | null>(null);
-  const [isSubmitted, setIsSubmitted] = useState(false);
+  const memberTag = useContext(SessionContext).member?.tag ?? "";
+  const optionOrders = useMemo(
+    () => questions.map((question, index) => computeOptionOrder(question, `${memberTag}/${index}`)),
+    [memberTag],
+  );
+  const [answers, setAnswers] = useState<Answers>(questions.map(() => []));
+  const [isReviewRequested, setIsReviewRequested] = useState(false);
+  const [isValidated, setIsValidated] = useState(false);
+  // Each request is a new object, so that a repeated one moves the focus again.
+  const [focusRequest, setFocusRequest] = useState<{ questionIndex: number } | null>(null);
   useLayoutEffect(() => {
     const followHistory = () => {
-      setIsSubmitted(history.state === REVIEW_HISTORY_STATE);
+      setIsReviewRequested(history.state === REVIEW_HISTORY_STATE);
     };
     addEventListener("popstate", followHistory);
     return () => {
       removeEventListener("popstate", followHistory);
     };
   }, []);
-  if (isSubmitted && choice !== null) {
+  useLayoutEffect(() => {
+    const heading =
+      focusRequest && document.getElementById(getHeadingId(focusRequest.questionIndex));
+    heading?.focus({ preventScroll: true });
+    heading?.scrollIntoView();
+  }, [focusRequest]);
+  const incompleteIndexes = zipArrays(questions, answers).flatMap(([question, answer], index) =>
+    isValidAnswer(question, answer) ? [] : [index],
+  );
+  if (isReviewRequested && incompleteIndexes.length === 0) {
     return (
       <ReviewScreen
-        choice={choice}
+        selections={zipArrays(optionOrders, answers).map(([order, answer]) =>
+          order.filter((option) => answer.includes(option)),
+        )}
         onCast={() => {
-          onCast(choice);
+          onCast(answers);
         }}
-        onChange={() => {
-          setIsSubmitted(false);
+        onChange={(questionIndex) => {
+          setIsReviewRequested(false);
+          if (questionIndex !== null) setFocusRequest({ questionIndex });
         }}
       />
     );
   }
-  const submitChoice = (event: Event) => {
+  const submitAnswers = (event: Event) => {
     event.preventDefault();
-    setIsSubmitted(true);
-    if (choice !== null && history.state !== REVIEW_HISTORY_STATE) {
-      history.pushState(REVIEW_HISTORY_STATE, "");
+    const [questionIndex] = incompleteIndexes;
+    setIsValidated(questionIndex !== undefined);
+    if (questionIndex !== undefined) {
+      setFocusRequest({ questionIndex });
+      return;
     }
-  };
-  const selectOption = (index: number) => {
-    setIsSubmitted(false);
-    setChoice(index);
+    setIsReviewRequested(true);
+    if (history.state !== REVIEW_HISTORY_STATE) history.pushState(REVIEW_HISTORY_STATE, "");
   };
   return (
-    <Screen step={2} title={questionHeading}>
+    <Screen
+      step={2}
+      title={soleQuestion?.heading ?? translate("ballot.title")}
+      titleLanguage={soleQuestion?.language}
+    >
       <GraceNotice />
-      <QuestionDetails />
       {/* autocomplete="off" keeps the selection out of the browser's session history. */}
-      <form autocomplete="off" onSubmit={submitChoice}>
-        <fieldset aria-describedby="title">
-          <legend class="hint">{translate("ballot.instruction")}</legend>
-          {manifest.options.map((option, index) => (
-            <label key={index} class="option">
-              <input
-                type="radio"
-                name="option"
-                autocomplete="off"
-                checked={choice === index}
-                onChange={() => {
-                  selectOption(index);
-                }}
-              />
-              <bdi>{option}</bdi>
-            </label>
-          ))}
-          <p class="error" role="alert">
-            {isSubmitted && translate("ballot.error")}
+      <form autocomplete="off" onSubmit={submitAnswers}>
+        {questions.map((question, questionIndex) => (
+          <QuestionField
+            key={questionIndex}
+            {...{ question, questionIndex, isValidated }}
+            optionOrder={getItem(optionOrders, questionIndex)}
+            answer={getItem(answers, questionIndex)}
+            onChange={(answer) => {
+              setIsReviewRequested(false);
+              setAnswers((items) =>
+                items.map((item, index) => (index === questionIndex ? answer : item)),
+              );
+            }}
+          />
+        ))}
+        {!soleQuestion && incompleteIndexes.length > 0 && (
+          <p class={isValidated ? "error" : "hint"}>
+            {translate("ballot.incomplete", {
+              numbers: incompleteIndexes.map((index) => index + 1).join(", "),
+            })}
           </p>
-        </fieldset>
-        <button class="primary">{translate("ballot.submit")}</button>
+        )}
+        <button class="primary">{translate(`ballot.submit${PLURAL_SUFFIX}`)}</button>
       </form>
       <OtherCodeButton onClick={onCancel} />
     </Screen>
   );
-}
-
-function ReviewScreen({
-  choice,
-  onCast,
-  onChange,
-}: {
-  choice: number;
-  onCast: () => void;
-  onChange: () => void;
-}) {
-  const castOnSingleClick = (event: MouseEvent) => {
-    // The second click of a double click on the previous screen's button can hit this one.
-    if (event.detail < 2) onCast();
-  };
-  return (
-    <Screen step={3} title={translate("review.title")}>
-      <GraceNotice />
-      <dl class="panel">
-        <QuestionFact />
-        <Fact label={translate("review.choice")}>
-          <strong class="choice">{manifest.options[choice]}</strong>
-        </Fact>
-      </dl>
-      <Notice tone="warning" icon="clock">
-        {translate("review.notice")}
-      </Notice>
-      <div class="actions">
-        <button class="primary" onClick={castOnSingleClick}>
-          {translate("review.submit")}
-        </button>
-        <button onClick={onChange}>{translate("review.change")}</button>
-      </div>
-    </Screen>
-  );
-}
-
-function GraceNotice() {
-  const { period, closesAtS } = useContext(SessionContext).schedule;
-  return period === "grace" ? (
-    <Notice tone="warning" icon="clock">
-      {translate("ballot.grace", { time: formatDateTime(closesAtS) })}
-    </Notice>
-  ) : null;
 }

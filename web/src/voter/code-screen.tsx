@@ -1,6 +1,6 @@
 import { useContext, useRef, useState } from "preact/hooks";
 import { Notice } from "../ui/layout.tsx";
-import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
+import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
 import type { Schedule, SessionView } from "../worker/views.ts";
@@ -63,7 +63,9 @@ function CodeForm(props: CodeFormProps & { schedule: Schedule; onCheckReceipt: (
         </Notice>
       )}
       <div class="panel">
-        <p class="question">{questionExcerpt}</p>
+        <p class="question" lang={summary.language}>
+          {summary.excerpt}
+        </p>
         <QuestionDisclosure />
       </div>
       <form onSubmit={submitCode}>

@@ -1,9 +1,9 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useLayoutEffect, useRef } from "preact/hooks";
 import { Icon, type IconName } from "../ui/icon.tsx";
-import { Fact, type Tone } from "../ui/layout.tsx";
+import { Fact, siteName, type Tone } from "../ui/layout.tsx";
 import { Message } from "../ui/message.tsx";
-import { QuestionDisclosure, questionExcerpt } from "../ui/question.tsx";
+import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SessionState } from "../worker/views.ts";
@@ -29,13 +29,15 @@ export const SessionContext = createContext<ScreenContext>({
 
 interface ScreenProps {
   title: string;
+  /** The language of `title`, if it is the officer's text. */
+  titleLanguage?: string | undefined;
   step?: number;
   badge?: { tone: Tone; icon: IconName };
   children: ComponentChildren;
 }
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
-export function Screen({ title, step, badge, children }: ScreenProps) {
+export function Screen({ title, titleLanguage, step, badge, children }: ScreenProps) {
   const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed } =
     useContext(SessionContext);
   const closingTime = isCloseUnconfirmed
@@ -43,11 +45,11 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
     : translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) });
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
-    document.title = `${title} · ${translate("site.name")}`;
+    document.title = `${title} · ${siteName}`;
     heading.current?.focus({ preventScroll: true });
     scrollTo(0, 0);
     return () => {
-      document.title = translate("site.name");
+      document.title = siteName;
     };
   }, [title]);
   return (
@@ -70,7 +72,7 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
       )}
       <div>
         {step && <p class="label">{translate("site.step", { step, count: STEP_COUNT })}</p>}
-        <h1 id="title" ref={heading} tabIndex={-1}>
+        <h1 id="title" lang={titleLanguage} ref={heading} tabIndex={-1}>
           {title}
         </h1>
       </div>
@@ -81,8 +83,8 @@ export function Screen({ title, step, badge, children }: ScreenProps) {
 
 export function QuestionFact() {
   return (
-    <Fact label={translate("site.question")}>
-      {questionExcerpt}
+    <Fact label={translate(manifest.questions.length > 1 ? "site.ballot" : "site.question")}>
+      <span lang={summary.language}>{summary.excerpt}</span>
       <QuestionDisclosure />
     </Fact>
   );

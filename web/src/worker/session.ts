@@ -9,6 +9,7 @@ import { sleep } from "../client/timers.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
+import type { Answers } from "../election/question.ts";
 import { decodeReceipt } from "../election/receipt.ts";
 import { MISMATCH_REFUSALS } from "../protocol/device.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
@@ -88,12 +89,12 @@ export class VoterSession {
     });
   }
 
-  cast(choice: number, castId: string): Promise<void> {
+  cast(answers: Answers, castId: string): Promise<void> {
     return this.#reportErrors(async () => {
       const runner = this.#runner;
       if (!runner) throw new Error("no voting code has been opened");
       this.#leaveIdleView();
-      await this.#showOutcome(runner, await runner.cast(choice, castId));
+      await this.#showOutcome(runner, await runner.cast(answers[0]?.[0] ?? -1, castId));
     });
   }
 

@@ -22,6 +22,7 @@ import {
   waitForPhase,
 } from "../support/browser.ts";
 import { QUESTION, startSuite } from "../support/election.ts";
+import { createQuestion } from "../support/questions.ts";
 import { runRuvera } from "../support/python.ts";
 import { vectors } from "../support/vectors.ts";
 
@@ -44,7 +45,7 @@ describe("voter page", () => {
     await pressKeys(page, "Tab", "Tab", "Enter");
     await page.getByText("Choose an answer to continue.").waitFor();
     await checkScreen(page, "ballot-error");
-    await pressKeys(page, "Shift+Tab", "Space");
+    await pressKeys(page, "Tab", "Space");
     expect(await page.locator(".page").innerText()).toMatch(
       /Closing time: .*20\d\d[^]*Need help\? Call 555 0100, or write to <help@example.org>/,
     );
@@ -403,7 +404,9 @@ describe("voter page", () => {
     const details = "The amendment:\n1. Fees rise by 5 € & stay fixed.\n\n2. هل توافق على التعديل؟";
     const options = ["<img src=x> Enthaltung", `No, see https://example.org/${"a".repeat(80)}`];
     const page = await openDevice(browser);
-    await overrideSiteData(page, { question: `${heading}\n\n${details}\n`, options });
+    await overrideSiteData(page, {
+      questions: [createQuestion({ text: `${heading}\n\n${details}\n`, options })],
+    });
     await page.goto(election.allocateVoter().link);
     await page.getByRole("radio").last().check();
     await checkScreen(page, "long-ballot");

@@ -1,7 +1,8 @@
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import { checkScreen, clickButton, openDevice, overrideSiteData } from "../support/browser.ts";
-import { startSuite } from "../support/election.ts";
+import { QUESTION, startSuite } from "../support/election.ts";
+import { createQuestion } from "../support/questions.ts";
 
 const RULES = {
   uncountedOptions: [2],
@@ -32,10 +33,11 @@ async function openResult(
   counts: readonly [number, number, number],
   requiredFraction: readonly string[] | null = ["1", "2"],
   ruleChanges: object = {},
+  text = QUESTION,
 ) {
+  const question = createQuestion({ text, options: ["No", "Yes", "Blank"] });
   await overrideSiteData(page, {
-    options: ["No", "Yes", "Blank"],
-    rules: { ...RULES, requiredFraction, ...ruleChanges },
+    questions: [{ ...question, rules: { ...RULES, requiredFraction, ...ruleChanges } }],
   });
   const [noCount, count] = counts;
   const json = {
@@ -188,10 +190,8 @@ test("a server with an expired or not yet valid certificate is not online", asyn
 
 test("a long question leaves the state and the decision on the first screen", async () => {
   const page = await openDevice(browser);
-  await overrideSiteData(page, {
-    question: "Whereas the roofs are flat, and the sun shines, ".repeat(100),
-  });
-  await openResult(page, "passed", [1, 20, 0]);
+  const text = "Whereas the roofs are flat, and the sun shines, ".repeat(100);
+  await openResult(page, "passed", [1, 20, 0], ["1", "2"], {}, text);
   const box = await page.getByText("The motion passed").boundingBox();
   expect(box?.y).toBeLessThan(600);
   await checkScreen(page, "status-long-question");

@@ -17,7 +17,7 @@ test.for([
 ] as const)(
   "%s/%s with the tie rule %s needs, of %i votes, %i",
   ([numerator, denominator, tie, voteCount, expected]) => {
-    const rules = { ...manifest.rules, tie };
+    const rules = { ...manifest.questions[0].rules, tie };
     expect(
       computeRequiredVotes({ ...rules, requiredFraction: [numerator, denominator] }, voteCount),
     ).toBe(expected);
@@ -39,12 +39,14 @@ test.for([
 );
 
 test("unanimity and a majority of all members have their own wording", () => {
-  expect(getRuleName({ ...manifest.rules, requiredFraction: ["1", "1"] })).toBe("unanimous");
-  expect(getRuleName({ ...manifest.rules, isOfAllMembers: true })).toBe("members");
+  expect(getRuleName({ ...manifest.questions[0].rules, requiredFraction: ["1", "1"] })).toBe(
+    "unanimous",
+  );
+  expect(getRuleName({ ...manifest.questions[0].rules, isOfAllMembers: true })).toBe("members");
 });
 
 test("a fractional quorum follows the electorate", () => {
-  const rules = { ...manifest.rules, quorumBallotCount: 100 };
+  const rules = { ...manifest.questions[0].rules, quorumBallotCount: 100 };
   expect(computeQuorum({ ...rules, quorumFraction: ["1", "4"] }, 401)).toBe(101);
   expect(computeQuorum({ ...rules, quorumFraction: null }, 401)).toBe(100);
 });
