@@ -467,3 +467,14 @@ def test_cold_start_replaces_a_quorum_of_members_that_needs_a_malicious_one(with
     cluster.world.message_filters.append(withhold_message)
     cluster.restart_servers(restarted)
     cluster.world.run_until(lambda: all(cluster.get_replica(i).is_live for i in restarted), 60)
+
+
+def test_base_without_a_certificate_is_refused():
+    cluster = start_cluster(5)
+    liar, victim, *_ = cluster.list_followers()
+    view = build_view(cluster, liar, 50 + liar, QuorumKind.COLD_START, cluster.indexes)
+    for certificate, expected_term in [(None, 1), (view.base.certificate, view.term)]:
+        view = replace(view, base=replace(view.base, certificate=certificate))
+        append = build_round(cluster.get_context(liar), term=view.term, view=view)
+        cluster.deliver_message(liar, victim, append)
+        assert cluster.get_replica(victim).term == expected_term

@@ -107,7 +107,8 @@ def test_false_terms_of_fetched_records_do_not_advance_the_log():
     )
     server = wipe_follower(cluster)
     cluster.wait_until_converged()
-    assert cluster.get_context(server.index).log.get_end().term == server.replica.term
+    log = cluster.get_context(server.index).log
+    assert log.get_last_term(log.size) == server.replica.term
 
 
 def test_fetched_checkpoint_without_a_quorum_commits_nothing():

@@ -40,9 +40,9 @@ def test_certificate_without_a_quorum_commits_nothing_and_deposes_its_leader():
     context, log = cluster.get_context(leader), cluster.get_context(victim).log
     cluster.deliver_message(leader, victim, build_round(context, payloads=(b"unreplicated",)))
     prefix = Prefix(log.size, log.get_root(log.size))
-    prepared = build_statement(context.safety.view, prefix, log.checkpoint)
+    prepared = build_statement(context.safety.view, prefix, log.checkpoint, log)
     certificate = sign_statement(
-        context, build_statement(context.safety.view, prefix, prepared), {}
+        context, build_statement(context.safety.view, prefix, prepared, log), {}
     )
     fields = {"previous_size": prefix.size, "previous_root": prefix.root}
     cluster.deliver_message(leader, victim, build_round(context, certificate=certificate, **fields))

@@ -102,7 +102,9 @@ def test_server_grants_no_vote_until_it_has_fetched_the_offered_lock():
     allow_replies()
     cluster.world.run_for(POLL_INTERVAL_S + 0.2)
     assert request_vote(cluster, HOLDER, voter, QuorumKind.RECOVERY)
-    assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
+    assert (
+        cluster.get_context(voter).safety.lock.rank == cluster.get_context(HOLDER).safety.lock.rank
+    )
 
 
 @use_small_limits()
@@ -124,7 +126,9 @@ def test_leader_that_replaces_fetched_entries_uses_up_no_transfer_of_their_sourc
     cluster.world.message_filters.append(truncate_log)
     cluster.world.run_for(MAX_TRANSFER_DELAY_S)
     assert len(truncated_sizes) == TRUNCATION_COUNT
-    assert cluster.get_context(voter).base.rank == cluster.get_context(HOLDER).base.rank
+    assert (
+        cluster.get_context(voter).safety.lock.rank == cluster.get_context(HOLDER).safety.lock.rank
+    )
 
 
 def shorten_slice(log, reply):
@@ -207,7 +211,9 @@ def test_fetched_lock_ends_a_campaign_and_never_replaces_a_commit(replaces_commi
     cluster.deliver_message(source, HOLDER, reply)
     assert replica.read_entries(0, 100) == commits
     if not replaces_commit:
-        assert context.base.rank == (term, index + 1) and replica._view_change._campaign is None
+        assert (
+            context.safety.lock.rank == (term, index + 1) and replica._view_change._campaign is None
+        )
         assert replica.term == term
 
 

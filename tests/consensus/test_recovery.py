@@ -237,7 +237,9 @@ def test_recovery_finishes_after_its_leader_locked_a_base_without_a_needed_commi
     cluster.recover_servers(survivors, may_discard_commits=True)
 
     def count_recovery_locks():
-        certificates = [replica._context.base.certificate for replica in cluster.list_replicas()]
+        certificates = [
+            replica._context.safety.lock.certificate for replica in cluster.list_replicas()
+        ]
         return sum(item.kind is QuorumKind.RECOVERY for item in certificates if item)
 
     cluster.world.run_until(lambda: count_recovery_locks() == len(survivors), 30, 0.001)

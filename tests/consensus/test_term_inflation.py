@@ -98,4 +98,4 @@ def test_terms_have_53_bits():
     cluster.restart_servers(cluster.indexes)
     cluster.wait_until_converged(timeout_s=20)
     context = cluster.get_context(0)
-    assert context.log.get_end().term == context.log.checkpoint.term > high_term
+    assert context.log.get_last_term(context.log.size) == context.log.checkpoint.term > high_term

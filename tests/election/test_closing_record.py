@@ -6,12 +6,12 @@ from base64 import b64encode
 import pytest
 
 from ruvera.consensus.excerpts import MAX_EXCERPT_BYTES
-from ruvera.election.checkpoint import Checkpoint
+from ruvera.election.checkpoint import Checkpoint, QuorumKind
 from ruvera.election.closing_record import ClosingRecord, ExcerptKind, FileClosingStore
 from ruvera.errors import InputError
 
 ROOT_A, ROOT_B = b"a" * 32, b"b" * 32
-CERTIFICATE = Checkpoint(1, 9, b"c" * 32, bytes(66))
+CERTIFICATE = Checkpoint(1, 9, b"c" * 32, bytes(66), QuorumKind.MEMBERS)
 
 
 def sign_root(key_directory, root, certificate=CERTIFICATE):
@@ -22,7 +22,7 @@ def sign_root(key_directory, root, certificate=CERTIFICATE):
 
 def test_one_root_is_signed_ever_and_keeps_its_first_certificate(tmp_path):
     assert sign_root(tmp_path, ROOT_A)
-    later_certificate = Checkpoint(7, 12, b"d" * 32, bytes(66))
+    later_certificate = Checkpoint(7, 12, b"d" * 32, bytes(66), QuorumKind.MEMBERS)
     assert not sign_root(tmp_path, ROOT_B, later_certificate)
     assert sign_root(tmp_path, ROOT_A, later_certificate)
     record = FileClosingStore(tmp_path, bytes(32)).read_record()

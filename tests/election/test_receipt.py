@@ -104,7 +104,7 @@ def test_checkpoint_signatures_cover_every_field(ledger):
     for fields in [
         {"term": 2},
         {"size": 1},
-        {"kind": None},
+        {"recovery_digest": bytes(32)},
         {"kind": QuorumKind.RECOVERY},
         {"next_size": 1},
         {"next_root": bytes(32)},
@@ -118,26 +118,23 @@ def test_checkpoint_signatures_cover_every_field(ledger):
 
 
 @pytest.mark.parametrize(
-    ("version", "kind", "required_count"),
+    ("kind", "required_count"),
     [
-        (3, QuorumKind.MEMBERS, 6),
-        (3, QuorumKind.COLD_START, 7),
-        (3, QuorumKind.FULL_START, 9),
-        (3, QuorumKind.RECOVERY, 6),
-        (3, None, None),
-        (2, None, 5),
-        (2, QuorumKind.MEMBERS, 6),
+        (QuorumKind.MEMBERS, 6),
+        (QuorumKind.COLD_START, 7),
+        (QuorumKind.FULL_START, 9),
+        (QuorumKind.RECOVERY, 6),
     ],
 )
-def test_kind_and_manifest_version_decide_the_quorum(version, kind, required_count):
+def test_kind_decides_the_quorum(kind, required_count):
     election = create_test_election(9, voter_count=10)
-    manifest = replace(election.manifest, version=version)
+    manifest = election.manifest
     statement = Checkpoint(1, 1, bytes(32), b"", kind)
     digest = compute_checkpoint_digest(manifest.digest, statement)
     for count in range(10):
         signatures = pack_signatures(sign_as_servers(election, digest, range(count)))
         is_valid = is_valid_checkpoint(manifest, replace(statement, signatures=signatures))
-        assert is_valid == (required_count is not None and count >= required_count)
+        assert is_valid == (count >= required_count)
 
 
 @pytest.mark.parametrize(

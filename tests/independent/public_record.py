@@ -53,7 +53,8 @@ def is_signature_valid(public_key, digest, signature):
 
 
 def decode_json_checkpoint(body):
-    return body | {name: b64decode(body[name]) for name in ("root", "next_root", "signatures")}
+    names = ("root", "next_root", "signatures", "recovery_digest")
+    return body | {name: b64decode(body.get(name, "")) for name in names}
 
 
 class PublicRecord:
@@ -146,7 +147,7 @@ class PublicRecord:
         quorums = (self.quorum, cold_start_quorum, self.server_count, self.quorum)
         signatures = struct.iter_unpack(">H64s", checkpoint["signatures"])
         names = ("term", "size", "root", "kind", "next_size", "next_root")
-        fields = [checkpoint[name] for name in names]
+        fields = [*(checkpoint[name] for name in names), checkpoint.get("recovery_digest", b"")]
         return self.count_signers(signatures, "certificate", *fields) >= quorums[checkpoint["kind"]]
 
     def count_statement_signers(self, entry):

@@ -186,7 +186,9 @@ def test_closing_root_covers_the_key_the_total_the_ballots_and_the_electorate():
 def test_recovery_needs_a_quorum_and_cannot_be_replayed(ledger):
     assert ledger.append_recovery([0, 1, 2]).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.append_recovery([4, 0, 1, 2]).is_accepted
-    assert ledger.state.recoveries == [(len(ledger.log) - 1, (0, 1, 2, 4))]
+    assert ledger.state.recoveries == [
+        (len(ledger.log) - 1, (0, 1, 2, 4), ledger.state.recovery_digest)
+    ]
     assert ledger.append_payload(ledger.log[-1][0]).rejection == Rejection.DUPLICATE
 
 

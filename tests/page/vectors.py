@@ -19,10 +19,7 @@ from ruvera.crypto.group import (
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, iterate_proof_nodes
 from ruvera.crypto.proofs import prove_ballot, prove_sealed
 from ruvera.election.checkpoint import (
-    Checkpoint,
     QuorumKind,
-    compute_checkpoint_digest,
-    pack_signatures,
 )
 from ruvera.election.credentials import format_code, format_link
 from ruvera.election.files import encode_json_document
@@ -33,18 +30,9 @@ from ruvera.protocol.digests import compute_gateway_digest
 from ruvera.protocol.shares import encode_openings
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
-from tests.support.ledgers import LedgerBuilder, sign_as_servers, sign_checkpoint
+from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
 VECTORS_PATH = Path(__file__).with_name("vectors.json")
-
-
-def sign_single_phase(ledger: LedgerBuilder, receipt: Receipt) -> Checkpoint:
-    """Return the checkpoint of `receipt` as release 0.3.0 would have signed it."""
-    checkpoint = receipt.entry.checkpoint
-    statement = Checkpoint(checkpoint.term, checkpoint.size, checkpoint.root, b"")
-    digest = compute_checkpoint_digest(ledger.manifest.digest, statement)
-    signatures = sign_as_servers(ledger.election, digest, range(ledger.manifest.server_count))
-    return replace(statement, signatures=pack_signatures(signatures))
 
 
 def generate_code_vectors(ledger: LedgerBuilder) -> list[dict]:
@@ -145,11 +133,17 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
     def replace_checkpoint(**changes) -> Receipt:
         return replace_entry(checkpoint=replace(receipt.entry.checkpoint, **changes))
 
-    def sign_in_term(term: int) -> Receipt:
+    def sign_in_term(term: int, recovery_digest: bytes = b"") -> Receipt:
         size, root = receipt.entry.checkpoint.size, receipt.entry.checkpoint.root
-        return replace_entry(checkpoint=sign_checkpoint(ledger.election, term, size, root))
+        return replace_entry(
+            checkpoint=sign_checkpoint(ledger.election, term, size, root, None, recovery_digest)
+        )
 
-    valid_cases = {"valid": receipt, "highest term": sign_in_term(2**53 - 1)}
+    valid_cases = {
+        "valid": receipt,
+        "highest term": sign_in_term(2**53 - 1),
+        "after a recovery": sign_in_term(1, bytes(32)),
+    }
     cases = valid_cases | {
         "unknown version": replace(receipt, version=4),
         "earlier version": replace(receipt, version=2),
@@ -162,7 +156,7 @@ def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
         "changed term": replace_checkpoint(term=2),
         "changed kind": replace_checkpoint(kind=QuorumKind.RECOVERY),
         "changed next size": replace_checkpoint(next_size=0),
-        "single-phase checkpoint": replace_entry(checkpoint=sign_single_phase(ledger, receipt)),
+        "changed recovery digest": replace_checkpoint(recovery_digest=bytes(32)),
         "minority of signatures": replace_checkpoint(signatures=signatures[:66]),
         "duplicate signature": replace_checkpoint(signatures=signatures[:66] * 2),
         "truncated signatures": replace_checkpoint(signatures=signatures + b"\x00"),

@@ -129,13 +129,15 @@ def create_resumption(state: ElectionState) -> Entry:
 
 
 def sign_checkpoint(
-    election: TestElection, term: int, size: int, root: bytes, signers: Sequence[int] | None = None
+    election: TestElection,
+    term: int,
+    size: int,
+    root: bytes,
+    signers: Sequence[int] | None = None,
+    recovery_digest: bytes = b"",
 ) -> Checkpoint:
-    """Return a commit of the kind that the release of the election's manifest wrote."""
     manifest = election.manifest
-    checkpoint = Checkpoint(term, size, root, b"")
-    if not manifest.allows_single_phase:
-        checkpoint = Checkpoint(term, size, root, b"", QuorumKind.MEMBERS, size, root)
+    checkpoint = Checkpoint(term, size, root, b"", QuorumKind.MEMBERS, size, root, recovery_digest)
     digest = compute_checkpoint_digest(manifest.digest, checkpoint)
     signers = signers or range(count_required_signers(manifest, checkpoint.kind))
     signatures = pack_signatures(sign_as_servers(election, digest, signers))
@@ -326,7 +328,8 @@ class LedgerBuilder:
 
     def create_checkpoint(self, server_indexes: Sequence[int] | None = None) -> Checkpoint:
         size = len(self.log)
-        return sign_checkpoint(self.election, 1, size, self.tree.get_root(size), server_indexes)
+        root, recovery_digest = self.tree.get_root(size), self.machine.get_recovery_digest(size)
+        return sign_checkpoint(self.election, 1, size, root, server_indexes, recovery_digest)
 
     def prove_entry(self, index: int) -> ProvenEntry:
         proof = self.tree.prove_inclusion(index, len(self.log))

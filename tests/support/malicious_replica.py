@@ -169,7 +169,7 @@ class MaliciousRuntime:
             self._runtime.broadcast(deceived_servers, append)
 
             def start_next_round() -> None:
-                statement = build_statement(view, prefix, append.certificate)
+                statement = build_statement(view, prefix, append.certificate, context.log)
                 next_append = replace(
                     append,
                     previous_size=prefix.size,

@@ -73,6 +73,10 @@ class Server:
     def has_committed(self, payload: bytes) -> bool:
         return any(item == payload for item, _ in self.entries[: self.committed_size])
 
+    def get_recovery_digest(self, size: int) -> bytes:
+        count = sum(index < size for index in self.replica._context.log.recovery_indexes)
+        return count.to_bytes(32) if count else b""
+
     def is_admissible(self, payload: bytes) -> bool:
         return not payload.startswith(INADMISSIBLE_PREFIX)
 

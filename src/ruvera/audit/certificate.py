@@ -113,7 +113,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         outages=[CertifiedOutage(*outage) for outage in state.outages],
         recoveries=[
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])
-            for index, servers in state.recoveries
+            for index, servers, _ in state.recoveries
             if index < ledger_size
         ],
         is_officer_waived=state.is_officer_waived,

@@ -4,7 +4,6 @@ from hashlib import blake2b
 
 import nacl.signing
 from msgspec.structs import replace
-from nacl.bindings import crypto_core_ed25519_is_valid_point
 from nacl.public import Box
 
 from ruvera.consensus.messages import MAC_SIZE, Acknowledgement, Append, View, Vote
@@ -89,8 +88,5 @@ class PeerKeys:
         return blake2b(data, key=self._keys[peer], digest_size=MAC_SIZE).digest()
 
     def _derive_secret(self, signing_key: bytes) -> bytes:
-        # A manifest of version 1 or 2 may have such a key. No MAC of its owner then verifies.
-        if not crypto_core_ed25519_is_valid_point(signing_key):
-            return bytes(self._secret_key)
         peer_key = nacl.signing.VerifyKey(signing_key).to_curve25519_public_key()
         return Box(self._secret_key, peer_key).shared_key()

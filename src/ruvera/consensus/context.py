@@ -15,7 +15,7 @@ from ruvera.consensus.messages import (
     Acknowledgement,
     AcknowledgementBatch,
     Append,
-    Lock,
+    ProvedCommit,
     View,
     Vote,
     WritePending,
@@ -23,7 +23,7 @@ from ruvera.consensus.messages import (
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.rejoin import compute_rejoin_digest
 from ruvera.consensus.safety import Prefix, Safety
-from ruvera.consensus.store import LedgerStore, Metadata, MissingEntries
+from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.consensus.suspicion import Suspicions
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.crypto.signing import SigningKey
@@ -67,7 +67,7 @@ class ReplicaContext:
         self.store = LedgerStore(storage)
         self._metadata = metadata = self.store.read_metadata(manifest)
         self.provenance = self.store.read_provenance()
-        self.missing_entries = self.store.read_missing_entries()
+        self.missing_commit = self.store.read_missing_commit()
         self.log = Log(manifest, self.store, machine)
         self.disk_monitor = DiskMonitor(
             self.store, self.clock, self._write_probe, self._announce_pending_write
@@ -121,11 +121,6 @@ class ReplicaContext:
         return self.term % self.manifest.server_count
 
     @property
-    def base(self) -> Lock:
-        """The log that this server's votes name, and that it extends as a leader."""
-        return self.safety.get_base(self.log.get_end())
-
-    @property
     def has_signed_close(self) -> bool:
         """Whether this server has signed a close, and its log holds that."""
         close = self.safety.required_prefix
@@ -142,12 +137,12 @@ class ReplicaContext:
         self._detect_rollback()
         self.matched_size, self.is_running = self.log.committed_size, True
 
-    def set_missing_entries(self, missing: MissingEntries) -> None:
-        """Store which proved entries this server lacks, so that no restart ends its wait."""
-        self.safety.lacks_proved_commit = missing != MissingEntries()
-        if missing != self.missing_entries:
-            self.missing_entries = missing
-            self.store.write_missing_entries(missing)
+    def set_missing_commit(self, commit: ProvedCommit | None) -> None:
+        """Store which proved `commit` this server lacks, so that no restart ends its wait."""
+        self.safety.lacks_proved_commit = commit is not None
+        if commit != self.missing_commit:
+            self.missing_commit = commit
+            self.store.write_missing_commit(commit)
             self.store.flush_writes()
 
     def enter_term(self, term: int) -> None:
@@ -159,7 +154,7 @@ class ReplicaContext:
         self, term: int, kind: QuorumKind, is_candidate_intact: bool = False
     ) -> Vote | None:
         """Enter `term` and sign a vote, which must be sent only after `persist_vote`."""
-        vote = self.safety.cast_vote(term, kind, self.log.get_end(), is_candidate_intact)
+        vote = self.safety.cast_vote(term, kind, is_candidate_intact)
         if vote is None:
             return None
         self._store_changes()
@@ -181,13 +176,7 @@ class ReplicaContext:
                 if all(results) and self.term == term:
                     on_durable()
 
-        # Release 0.3.0 may still resume an upgrading ledger, and cannot read a rewritten record.
-        if self.safety.is_upgrading:
-            record_result(True)
-        else:
-            self.closing_store.update_record_later(
-                lambda record: record.cast_vote(term), record_result
-            )
+        self.closing_store.update_record_later(lambda record: record.cast_vote(term), record_result)
         self.store.call_when_durable(lambda: record_result(True))
 
     def accept_view(self, view: View) -> bool:

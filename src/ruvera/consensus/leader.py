@@ -357,7 +357,7 @@ class Leader:
         context.matched_size = log.size
         if append.round_number:
             prefix = Prefix(log.size, log.get_root(log.size))
-            statement = build_statement(self._mandate.view, prefix, append.certificate)
+            statement = build_statement(self._mandate.view, prefix, append.certificate, log)
             digest = compute_checkpoint_digest(context.manifest.digest, statement)
             self._rounds[append.round_number] = _PendingRound(
                 statement, digest, append.sent_at_s, has_entries=bool(records)

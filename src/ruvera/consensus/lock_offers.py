@@ -25,7 +25,7 @@ class OfferSender:
         has_news = (
             not context.is_running
             or lost_commit is not None
-            or context.missing_entries.commit is not None
+            or context.missing_commit is not None
             or (own.lock_term, own.lock_size) > (request.lock_term, request.lock_size)
             or own.committed_size > request.committed_size
             or own.recovery_count > request.recovery_count
@@ -48,12 +48,12 @@ def build_lock_request(context: ReplicaContext) -> LockRequest:
     """Return the position of this server's log."""
     log = context.log
     recovery_count = sum(index < log.committed_size for index in log.recovery_indexes)
-    return LockRequest(*context.base.rank, log.committed_size, recovery_count)
+    return LockRequest(*context.safety.lock.rank, log.committed_size, recovery_count)
 
 
 def _build_offer(context: ReplicaContext) -> LockOffer:
-    base, commit = context.base, prove_commit(context.log, context.server_index)
-    return LockOffer(base if base.size else None, commit, context.missing_entries.commit)
+    lock, commit = context.safety.lock, prove_commit(context.log, context.server_index)
+    return LockOffer(lock if lock.size else None, commit, context.missing_commit)
 
 
 def _build_stored_offer(context: ReplicaContext) -> LockOffer:
@@ -63,7 +63,7 @@ def _build_stored_offer(context: ReplicaContext) -> LockOffer:
     return LockOffer(
         lock if lock.size else None,
         max(commits, key=lambda commit: commit.rank, default=None),
-        context.missing_entries.commit,
+        context.missing_commit,
         is_replaying=True,
     )
 

@@ -118,7 +118,7 @@ class LockTransfer:
             f"fetching the ledger: {name} has shown {target.lock.size} entries, and this server "
             f"has {context.log.committed_size}. {remedy} or repair the network"
         )
-        if not target.is_proved:
+        if target.commit is None:
             return description
         return (
             f"{description}. They may include receipted ballots, which only "
@@ -271,7 +271,7 @@ class LockTransfer:
             if offers.is_contradicting(target):
                 return
             is_locked = log.lock.term == lock.term and log.lock.size >= lock.size
-            if is_locked and not context.safety.is_upgrading and not offers.list_sources(target):
+            if is_locked and not offers.list_sources(target):
                 self._restore_locked_entries()
             if lock.certificate is None or not log.has_prefix(lock.size, lock.root):
                 if source is not None and source in offers.list_sources(target):

@@ -16,7 +16,6 @@ from ruvera.consensus.rejoin import (
     Incarnations,
     compute_recovery_nonce,
     is_recorded_recovery,
-    is_signed_recovery,
 )
 from ruvera.consensus.safety import FIRST_LOCK
 from ruvera.consensus.store import LedgerStore, StoredLock
@@ -67,6 +66,9 @@ class StateMachine(Protocol):
 
     def commit(self, size: int) -> None:
         """Make the first `size` entries final."""
+
+    def get_recovery_digest(self, size: int) -> bytes:
+        """Return the recovery digest after the first `size` entries, committed or not."""
 
     def create_snapshot(self, root: bytes) -> bytes:
         """Return a snapshot of the committed entries, which have the Merkle root `root`."""
@@ -153,9 +155,9 @@ class Log:
             return False
         return first_index + self.count_known_records(first_index, records) < min(size, lock.size)
 
-    def get_end(self) -> Lock:
-        """Return the whole log, ranked by the term of its last entry."""
-        return Lock(self.get_last_term(self.size), self.size, self.get_root(self.size), None)
+    def get_recovery_digest(self, size: int) -> bytes:
+        """Return the recovery digest of the election state after the first `size` entries."""
+        return self._machine.get_recovery_digest(size) if self.recovery_indexes else b""
 
     def get_nonce(self, server: int, size: int) -> bytes:
         """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
@@ -355,7 +357,7 @@ class Log:
         if not isinstance(entry, Recovered) or (entry.term, entry.index) != (term, index):
             return False
         has_nonce = entry.nonce == compute_recovery_nonce(view.votes)
-        return has_nonce and is_signed_recovery(manifest, entry, index, manifest.quorum)
+        return has_nonce and is_recorded_recovery(manifest, entry, index)
 
     def _write_lock(self, stored_lock: StoredLock) -> None:
         self._stored_lock = stored_lock

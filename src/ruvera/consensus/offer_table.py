@@ -15,7 +15,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.lock_offers import hash_offer
 from ruvera.consensus.messages import Lock, LockOffer, ProvedCommit
 from ruvera.consensus.rollback import read_recorded_commit
-from ruvera.consensus.store import MissingEntries
+from ruvera.consensus.safety import list_locks
 from ruvera.errors import VerificationError
 
 # After this many polls without a verified slice, a transfer has stalled.
@@ -38,11 +38,6 @@ class Target(NamedTuple):
     def branch(self) -> Branch:
         """Equal for two targets of which one extends the other."""
         return self.lock.term, self.commit.history if self.commit else None
-
-    @property
-    def is_proved(self) -> bool:
-        """Whether it is a commit, or the log of an election that assumes honest servers."""
-        return self.commit is not None or self.lock.certificate is None
 
 
 class _Part(Enum):
@@ -77,18 +72,13 @@ class OfferTable:
         self._replay_poll_counts: Counter[int] = Counter()
         self._answered_poll_counts: Counter[int] = Counter()
         self._contradicting_roots: set[bytes] = set()
-        missing = context.missing_entries
-        if missing.commit is not None:
-            self._record_commit(missing.commit.holder, _Part.COMMIT, missing.commit)
-        if missing.log_end is not None:
-            holder = missing.log_holder
-            self._targets[holder, _Part.LOCK] = Target(holder, missing.log_end)
+        if (commit := context.missing_commit) is not None:
+            self._record_commit(commit.holder, _Part.COMMIT, commit)
 
     @property
     def is_waiting_for_replay(self) -> bool:
         """Whether a peer is loading a log that its stored certificate may not describe in full."""
-        safety = self._context.safety
-        return (safety.has_recovery_consent or safety.is_upgrading) and any(
+        return self._context.safety.has_recovery_consent and any(
             offer.is_replaying and self._replay_poll_counts[peer] < MAX_STALLED_POLLS
             for peer, (offer, _) in self._offers.items()
         )
@@ -107,12 +97,10 @@ class OfferTable:
     def add_offer(self, sender: int, offer: LockOffer) -> None:
         """Record `offer`, or raise VerificationError."""
         lock, commit = offer.lock, offer.commit
-        if lock is not None and (item := lock.certificate) is not None:
-            prefixes = [(item.size, item.root), (item.next_size, item.next_root)]
-            is_named = lock.term == item.term and (lock.size, lock.root) in prefixes
-            if not is_named or not lock.size or item.kind is None:
+        if lock is not None:
+            if lock.certificate is None or lock not in list_locks(lock.certificate):
                 raise VerificationError(f"no certificate proves the offered lock {lock.rank}")
-            self._verifier.verify_certificate(item)
+            self._verifier.verify_certificate(lock.certificate)
         if commit is not None:
             if commit.holder != sender or (commit.recoveries is None) != offer.is_replaying:
                 raise VerificationError("the offered commit has a false holder or recoveries")
@@ -125,7 +113,7 @@ class OfferTable:
                 self._verifier.verify_commit(other)
                 self._record_commit(sender, part, other)
         self._offers[sender] = offer, hash_offer(offer)
-        if lock is not None and not (offer.is_replaying and self._context.safety.is_upgrading):
+        if lock is not None:
             self._targets[sender, _Part.LOCK] = Target(sender, lock)
         self.select_target()
 
@@ -151,11 +139,7 @@ class OfferTable:
         if self.is_target_lost:
             self.target = lost_target
         best = _select_best(item for item in targets.values() if item.commit)
-        log = _select_best(item for item in targets.values() if item.lock.certificate is None)
-        commit = best.commit if best else None
-        context.set_missing_entries(
-            MissingEntries(commit, log.lock, log.holder) if log else MissingEntries(commit)
-        )
+        context.set_missing_commit(best.commit if best else None)
 
     def list_unanswered_peers(self) -> list[int]:
         """Return the peers that may hold more than they have offered so far."""
@@ -224,15 +208,14 @@ class OfferTable:
         if not self._targets:
             return {}
         context, log = self._context, self._context.log
-        own_commit, own_rank = prove_commit(log, context.server_index), context.base.rank
+        own_commit, own_rank = prove_commit(log, context.server_index), context.safety.lock.rank
 
         def is_missing(target: Target) -> bool:
             lock = target.lock
             if target.commit is not None:
                 is_known = lock.size <= log.committed_size and log.has_prefix(lock.size, lock.root)
                 return not is_known and is_superseded(own_commit, target.commit)
-            is_credible = lock.certificate is not None or context.safety.is_upgrading
-            return is_credible and lock.rank > own_rank and not self.is_contradicting(target)
+            return lock.rank > own_rank and not self.is_contradicting(target)
 
         # No entry after the close holds a ballot.
         is_search_over = context.safety.has_recovery_consent and (
@@ -254,7 +237,7 @@ class OfferTable:
         poll_count = max(self._stall_counts[key], self._stall_counts[target.lock.root])
         # A peer has supplied a contradicting commit, so that one is not unavailable.
         may_discard = self._context.safety.may_discard_commits and not self.is_contradicting(target)
-        may_expire = not target.is_proved or may_discard
+        may_expire = target.commit is None or may_discard
         return may_expire and poll_count >= MAX_STALLED_POLLS
 
 

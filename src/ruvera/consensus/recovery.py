@@ -34,7 +34,7 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
     for index, record in enumerate(records, log.committed_size):
         if machine.append(record.payload) != record.verdict:
             raise CorruptLedgerError(f"the verdict of entry {index} violates the rules")
-    return LogSummary(*log.get_end().rank, log.committed_size)
+    return LogSummary(log.get_last_term(log.size), log.size, log.committed_size)
 
 
 def record_recovery_consent(

@@ -25,27 +25,19 @@ def compute_recovery_nonce(votes: Iterable[Vote]) -> bytes:
 
 
 def is_recorded_recovery(manifest: Manifest, entry: Entry | None, index: int) -> bool:
-    """Return whether `entry` records a recovery at `index`. Release 0.3.0 needed a majority."""
-    signer_count = manifest.disk_majority if manifest.allows_single_phase else manifest.quorum
-    return is_signed_recovery(manifest, entry, index, signer_count)
-
-
-def is_signed_recovery(
-    manifest: Manifest, entry: Entry | None, index: int, signer_count: int
-) -> bool:
-    """Return whether `entry` is a Recovered that `signer_count` servers signed for `index`."""
+    """Return whether `entry` is a Recovered that a quorum signed for `index`."""
     if not isinstance(entry, Recovered) or entry.index != index:
         return False
     digest = compute_recovery_digest(manifest.digest, entry.term, index)
     try:
-        verify_server_signatures(manifest, digest, entry.statements, signer_count)
+        verify_server_signatures(manifest, digest, entry.statements, manifest.quorum)
     except VerificationError:
         return False
     return True
 
 
 class Incarnations:
-    """An invalid Rejoined entry has no effect. That includes the unsigned ones of release 0.2.0."""
+    """An invalid Rejoined entry has no effect."""
 
     def __init__(self, manifest: Manifest) -> None:
         self._manifest = manifest

@@ -31,6 +31,9 @@ class LogView(Protocol):
     def begins_view(self, view: View, size: int) -> bool:
         """Return whether the first entries of `view` follow its base, within `size` entries."""
 
+    def get_recovery_digest(self, size: int) -> bytes:
+        """Return the recovery digest of the election state after the first `size` entries."""
+
 
 class Prefix(NamedTuple):
     """The first `size` entries of a log."""
@@ -54,28 +57,19 @@ def is_valid_view(manifest: Manifest, view: View) -> bool:
     has_enough_data = view.kind is not QuorumKind.FULL_START or (
         sum(not vote.has_data for vote in votes) < manifest.disk_majority
     )
-    is_base_proved = _is_proved(manifest, base, view.kind)
+    is_base_proved = (
+        base in list_locks(base.certificate) if base.certificate else base == FIRST_LOCK
+    )
     return has_quorum and is_base_highest and has_enough_data and is_base_proved
 
 
-def _is_proved(manifest: Manifest, base: Lock, kind: QuorumKind) -> bool:
-    if base.certificate is not None:
-        return base in _list_locks(base.certificate)
-    # A log from before the two-phase commit may hold receipts, and yet have no certificate.
-    return base == FIRST_LOCK or (manifest.allows_single_phase and kind is not QuorumKind.MEMBERS)
-
-
-def _list_locks(certificate: Checkpoint) -> list[Lock]:
+def list_locks(certificate: Checkpoint) -> list[Lock]:
     """Return the prefixes that `certificate` proves to be prepared in its term."""
     prefixes = [
         (certificate.size, certificate.root),
         (certificate.next_size, certificate.next_root),
     ]
-    return [
-        Lock(certificate.term, size, root, certificate)
-        for size, root in prefixes
-        if size > 0 and certificate.kind is not None
-    ]
+    return [Lock(certificate.term, size, root, certificate) for size, root in prefixes if size > 0]
 
 
 class Safety:
@@ -145,27 +139,14 @@ class Safety:
             QuorumKind.RECOVERY: self.has_recovery_consent and may_recover,
         }[kind]
 
-    def get_base(self, log_end: Lock) -> Lock:
-        """Return the log that any later leader with this server's vote must extend.
-
-        Until an upgraded ledger's first two-phase commit, that is the whole log, `log_end`.
-        """
-        return log_end if self.is_upgrading else self.lock
-
-    @property
-    def is_upgrading(self) -> bool:
-        """Whether the ledger may have single-phase commits, and has no other yet."""
-        checkpoint = self.checkpoint
-        return self.manifest.allows_single_phase and (checkpoint is None or checkpoint.kind is None)
-
     def cast_vote(
-        self, term: int, kind: QuorumKind, log_end: Lock, is_candidate_intact: bool = False
+        self, term: int, kind: QuorumKind, is_candidate_intact: bool = False
     ) -> Vote | None:
         """Enter `term` and return the vote to sign, or None if this process may not vote."""
         if term <= self.term or not self.may_vote(kind, is_candidate_intact):
             return None
         self.enter_term(term)
-        return Vote(self.server, self.nonce, *self.get_base(log_end).rank, self.has_data)
+        return Vote(self.server, self.nonce, *self.lock.rank, self.has_data)
 
     def may_rejoin(self, previous_nonce: bytes) -> bool:
         """Return whether this process may sign that it replaces `previous_nonce`."""
@@ -184,7 +165,7 @@ class Safety:
         # A lock that contradicts a commit outranks it only if a recovery has reused terms.
         if log.contradicts_lock(self.lock, certificate.size, certificate.root):
             self.lock = FIRST_LOCK
-        for lock in _list_locks(certificate):
+        for lock in list_locks(certificate):
             if lock.rank > self.lock.rank and log.has_prefix(lock.size, lock.root):
                 self.lock = lock
         committed = Prefix(certificate.size, certificate.root)
@@ -207,7 +188,7 @@ class Safety:
         view = self.view
         if view is None or not log.has_prefix(*prefix):
             return None
-        statement = build_statement(view, prefix, prepared)
+        statement = build_statement(view, prefix, prepared, log)
         is_locked = prepared is None or (
             prepared.term == view.term
             and self.lock.rank >= (view.term, statement.size)
@@ -237,17 +218,19 @@ class Safety:
         )
         return has_base and is_beyond_base and are_voters_latest
 
-    def _is_entitled(self, view: View, kind: QuorumKind | None) -> bool:
+    def _is_entitled(self, view: View, kind: QuorumKind) -> bool:
         if kind is QuorumKind.MEMBERS:
             return self.is_member
         return any(vote.server == self.server and vote.nonce == self.nonce for vote in view.votes)
 
 
-def build_statement(view: View, prefix: Prefix, prepared: Checkpoint | None) -> Checkpoint:
+def build_statement(
+    view: View, prefix: Prefix, prepared: Checkpoint | None, log: LogView
+) -> Checkpoint:
     """Return the unsigned certificate of a round. It has the view's kind until the first commit."""
     kind = QuorumKind.MEMBERS if prepared and prepared.size else view.kind
     size, root = (prepared.next_size, prepared.next_root) if prepared else (0, EMPTY_ROOT)
-    return Checkpoint(view.term, size, root, b"", kind, prefix.size, prefix.root)
+    return Checkpoint(view.term, size, root, b"", kind, *prefix, log.get_recovery_digest(size))
 
 
 def _extends(log: LogView, prefix: Prefix, earlier: Prefix) -> bool:

@@ -21,9 +21,8 @@ _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
 _LOCK_KEY = b"ledger/lock"
 _SNAPSHOT_KEY = b"ledger/snapshot"
-# Earlier releases ignore these three rows.
 _PROVENANCE_KEY = b"ledger/provenance"
-_MISSING_ENTRIES_KEY = b"ledger/missing-entries"
+_MISSING_COMMIT_KEY = b"ledger/missing-commit"
 _DISCARD_CONSENT_KEY = b"ledger/discard-consent"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
@@ -62,16 +61,8 @@ class Provenance(Record, frozen=True):
     is_initialized_late: bool = False
 
 
-class MissingEntries(Record, frozen=True):
-    """The latest offered commit that the log lacks, and in an upgrade the highest offered log."""
-
-    commit: ProvedCommit | None = None
-    log_end: Lock | None = None
-    log_holder: Index = 0
-
-
 _PROVENANCE_DECODER = Decoder[Provenance](Provenance, "provenance")
-_MISSING_ENTRIES_DECODER = Decoder[MissingEntries](MissingEntries, "missing entries")
+_MISSING_COMMIT_DECODER = Decoder[ProvedCommit | None](ProvedCommit | None, "missing commit")
 _LOCK_DECODER = Decoder[StoredLock](StoredLock, "lock")
 _METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
 _RECORD_DECODER = Decoder[LogRecord](LogRecord, "log record")
@@ -177,14 +168,13 @@ class LedgerStore:
         """Replace the stored provenance."""
         self._operations.append(_encode_row(Table.METADATA, _PROVENANCE_KEY, provenance))
 
-    def read_missing_entries(self) -> MissingEntries:
-        """Return the value of the last `write_missing_entries`, or the default."""
-        stored = self._read_row(_MISSING_ENTRIES_DECODER, _MISSING_ENTRIES_KEY, "an offered commit")
-        return stored or MissingEntries()
+    def read_missing_commit(self) -> ProvedCommit | None:
+        """Return the value of the last `write_missing_commit`, or None."""
+        return self._read_row(_MISSING_COMMIT_DECODER, _MISSING_COMMIT_KEY, "an offered commit")
 
-    def write_missing_entries(self, missing: MissingEntries) -> None:
-        """Replace the stored description of the entries that the log lacks."""
-        self._operations.append(_encode_row(Table.METADATA, _MISSING_ENTRIES_KEY, missing))
+    def write_missing_commit(self, commit: ProvedCommit | None) -> None:
+        """Replace the latest offered commit that the log lacks."""
+        self._operations.append(_encode_row(Table.METADATA, _MISSING_COMMIT_KEY, commit))
 
     def read_discard_consent(self) -> bool:
         """Return whether the last consent to a recovery also gave up unavailable commits."""
@@ -268,7 +258,7 @@ def _compute_checksum(key: bytes, body: bytes) -> bytes:
     return zlib.crc32(body, zlib.crc32(key)).to_bytes(_CHECKSUM_SIZE, "big")
 
 
-def _encode_row(table: Table, key: bytes, value: Record) -> Put:
+def _encode_row(table: Table, key: bytes, value: Record | None) -> Put:
     body = bytes([STORE_VERSION]) + encode(value)
     return Put(table, key, _compute_checksum(key, body) + body)
 

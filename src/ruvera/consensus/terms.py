@@ -41,7 +41,7 @@ class ReportedTerms:
 
     def echo_term(self, term: int) -> None:
         """Tell all peers that a candidate requests `term`, or as much of it as two steps allow."""
-        limit = max(self._settled_term, self._context.base.term) + 2 * self._max_step
+        limit = max(self._settled_term, self._context.safety.lock.term) + 2 * self._max_step
         self._send_echo(min(term, limit))
 
     def choose_next_term(self) -> int:
@@ -72,4 +72,4 @@ class ReportedTerms:
 
     def _find_term(self, server_count: int) -> int:
         """Return the highest term that a certificate proves, or that `server_count` claim."""
-        return max(self._context.base.term, nlargest(server_count, self._terms)[-1])
+        return max(self._context.safety.lock.term, nlargest(server_count, self._terms)[-1])

@@ -274,8 +274,7 @@ class ViewChange:
         own_vote = context.cast_vote(self._terms.choose_next_term(), kind)
         if own_vote is None:
             return
-        if not context.safety.is_upgrading:
-            context.log.restore_locked_entries()
+        context.log.restore_locked_entries()
         self._failed_kind = kind
         if self._policy.has_vote_budget(context.server_index):
             self._policy.use_vote_budget(context.server_index)
@@ -313,7 +312,7 @@ class ViewChange:
         request_id = context.runtime.rng.getrandbits(63)
         deadline_s = context.clock.get_time_s() + timeout_s
         self._next_campaign_s = None
-        self._campaign = Campaign(kind, request_id, deadline_s, status, context.base)
+        self._campaign = Campaign(kind, request_id, deadline_s, status, context.safety.lock)
         return self._campaign
 
     def _compute_next_turn_s(self) -> float:

@@ -46,11 +46,11 @@ class VotePolicy:
         """Return this server's current status."""
         context = self._context
         is_overdue = context.clock.get_time_s() - self.last_progress_s >= COLD_START_DELAY_S
-        safety, base, is_fetching = context.safety, context.base, self._transfer.is_pending
+        safety, is_fetching = context.safety, self._transfer.is_pending
         return VoterStatus(
             term=context.term,
-            lock_term=base.term,
-            lock_size=base.size,
+            lock_term=safety.lock.term,
+            lock_size=safety.lock.size,
             nonce=context.nonce,
             is_member=context.is_ready,
             has_data=safety.has_data,

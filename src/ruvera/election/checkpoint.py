@@ -36,17 +36,18 @@ class QuorumKind(IntEnum):
 class Checkpoint(Record, frozen=True, array_like=False, omit_defaults=True):
     """A certificate: it commits the first `size` entries, and prepares the first `next_size`.
 
-    Its signers durably store those entries. Without `kind` it is a majority's single-phase commit,
-    as written up to release 0.3.0.
+    Its signers durably store those entries. `recovery_digest` is that of the election state after
+    the first `size` entries, so it tells which recoveries precede this commit.
     """
 
     term: Term
     size: Index
     root: Bytes32
     signatures: bytes
-    kind: QuorumKind | None = None
+    kind: QuorumKind
     next_size: Index = 0
     next_root: bytes = b""
+    recovery_digest: bytes = b""
 
 
 class ProvenEntry(Record, frozen=True, array_like=False):
@@ -107,11 +108,9 @@ def verify_server_signatures(
             verify_server_signature(manifest, item.server_index, digest, item.signature)
 
 
-def count_required_signers(manifest: Manifest, kind: QuorumKind | None) -> int:
+def count_required_signers(manifest: Manifest, kind: QuorumKind) -> int:
     """Return how many votes or signatures form a quorum of `kind`."""
     match kind:
-        case None:
-            return manifest.disk_majority
         case QuorumKind.COLD_START:
             return max(manifest.quorum, (3 * manifest.server_count + 3) // 4)
         case QuorumKind.FULL_START:
@@ -123,22 +122,14 @@ def count_required_signers(manifest: Manifest, kind: QuorumKind | None) -> int:
 def compute_checkpoint_digest(manifest_digest: bytes, checkpoint: Checkpoint) -> bytes:
     """Return the message that each of `checkpoint.signatures` signs."""
     fields = (manifest_digest, checkpoint.term, checkpoint.size, checkpoint.root)
-    if checkpoint.kind is None:
-        return hash_fields("checkpoint", *fields)
     next_fields = (checkpoint.kind, checkpoint.next_size, checkpoint.next_root)
-    return hash_fields("certificate", *fields, *next_fields)
+    return hash_fields("certificate", *fields, *next_fields, checkpoint.recovery_digest)
 
 
 def verify_checkpoint(
     manifest: Manifest, checkpoint: Checkpoint, verified: Container[ServerSignature] = ()
 ) -> None:
     """Require that a quorum of its kind signed `checkpoint`. `verified` needs no second check."""
-    if checkpoint.kind is None and not manifest.allows_single_phase:
-        raise VerificationError(
-            f"a manifest of version {manifest.version} accepts no checkpoint without a kind"
-        )
-    if checkpoint.kind is None and (checkpoint.next_size or checkpoint.next_root):
-        raise VerificationError("a checkpoint without a kind has no next_size or next_root")
     digest = compute_checkpoint_digest(manifest.digest, checkpoint)
     signatures = unpack_signatures(checkpoint.signatures)
     required_count = count_required_signers(manifest, checkpoint.kind)

@@ -148,11 +148,6 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         return (len(self.servers) + self.fault_limit) // 2 + 1
 
     @property
-    def allows_single_phase(self) -> bool:
-        """Whether the election predates the two-phase commit, and so keeps its older proofs."""
-        return self.version < 3
-
-    @property
     def fault_limit(self) -> int:
         """`f`: the number of malicious servers that the election tolerates."""
         if self.malicious_server_count is None:

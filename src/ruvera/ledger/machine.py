@@ -127,6 +127,11 @@ class ElectionMachine:
         for commit_listener in self._commit_listeners:
             commit_listener()
 
+    def get_recovery_digest(self, size: int) -> bytes:
+        """Return the recovery digest after the first `size` entries, committed or not."""
+        recoveries = reversed(self._get_speculative_state().recoveries)
+        return next((item.recovery_digest for item in recoveries if item.ledger_index < size), b"")
+
     def create_snapshot(self, root: bytes) -> bytes:
         """Return a snapshot of the committed entries, which have the Merkle root `root`."""
         return self._codec.encode_state(self.committed, root) if self._codec else b""

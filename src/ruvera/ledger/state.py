@@ -116,6 +116,7 @@ class Recovery(NamedTuple):
 
     ledger_index: int
     signers: tuple[int, ...]
+    recovery_digest: bytes
 
 
 class ElectionState:
@@ -376,9 +377,9 @@ class ElectionState:
 
     def _record_recovery(self, entry: Recovered) -> None:
         signers = sorted(item.server_index for item in entry.statements)
-        self.recoveries.append(Recovery(self.size, tuple(signers)))
         fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
         self.recovery_digest = hash_fields("recoveries", *fields)
+        self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
         for cluster_id, cluster in self.open_clusters.items():
             # The recovery may have dropped its proof.
             self.open_clusters[cluster_id] = replace(cluster, needs_proof=False)

@@ -50,8 +50,6 @@ def encode_view(term, kind, base):
 
 
 def encode_certificate(certificate):
-    if certificate.kind is None:
-        return f"{certificate.term}:SINGLE_PHASE:{certificate.size}:{certificate.root}"
     log = get_text(certificate.next_root)
     return f"{certificate.term}:{certificate.kind.name}:{certificate.size}:{log}"
 
@@ -118,7 +116,7 @@ class Cluster:
         is_first_start = term == 1 and process.safety.nonce.decode() == FIRST_NONCE
         if kind not in VOTE_KINDS[self.scenario.fault_model] and not is_first_start:
             return False
-        vote = process.safety.cast_vote(term, kind, process.log.get_end(), candidate == "intact")
+        vote = process.safety.cast_vote(term, kind, candidate == "intact")
         if vote is None:
             return False
         self._sync_disk(process)
@@ -266,8 +264,7 @@ class Cluster:
 
     def _list_bases(self, term, log):
         """Return the base with a certificate that names it, or else with forged proofs."""
-        root, certificates = get_root(log.text), self.certificates.values()
-        certificates = [item for item in certificates if item.kind is not None]
+        root, certificates = get_root(log.text), list(self.certificates.values())
         proofs = [c for c in certificates if c.term == term and root in (c.root, c.next_root)]
         return [Lock(term, log.size, root, c) for c in proofs[:1] or [None, *certificates[:1]]]
 

@@ -5,16 +5,15 @@ from pathlib import Path
 from time import process_time
 from typing import NamedTuple
 
-from tests.consensus.model.cluster import Step, ViolationError, parse_step
+from tests.consensus.model.cluster import Cluster, Step, ViolationError, parse_step
 from tests.consensus.model.mutants import load_mutant
-from tests.consensus.model.random_search import create_adversary
+from tests.consensus.model.random_search import Adversary
 from tests.consensus.model.scenario import Scenario, parse_scenario
-from tests.consensus.model.upgrade import create_cluster
 
 _PATH = Path(__file__).with_name("counterexamples.txt")
 _SEARCH_SCENARIOS = (
     *("cold:3:0", "cold:4:0", "cold:5:1", "cold:6:1"),
-    *("empty:3:0", "close:3:0", "upgrade:3:0"),
+    *("empty:3:0", "close:3:0"),
 )
 
 
@@ -26,7 +25,7 @@ class Counterexample(NamedTuple):
 
 def replay_steps(rules, scenario, steps):
     """Return the ViolationError that `steps` cause, or None."""
-    cluster = create_cluster(rules, scenario)
+    cluster = Cluster(rules, scenario)
     try:
         for step in steps:
             cluster.apply_step(step)
@@ -40,7 +39,7 @@ def find_counterexample(mutant_name, duration_s):
     rules, deadline_s = load_mutant(mutant_name), process_time() + duration_s
     for seed in count():
         for scenario in map(parse_scenario, _SEARCH_SCENARIOS):
-            adversary = create_adversary(rules, scenario, seed)
+            adversary = Adversary(rules, scenario, seed)
             if adversary.find_violation():
                 steps = minimize_steps(rules, scenario, adversary.steps)
                 return Counterexample(scenario, "found by search", steps)

@@ -66,6 +66,9 @@ class Log:
                 return nonce
         return b""
 
+    def get_recovery_digest(self, size):
+        return "/".join(entry for entry in self.entries[:size] if entry[0] == "R").encode()
+
     def is_superseded(self, server, nonce):
         return any(item == nonce for _, item in self._rejoins.get(server, [])[:-1])
 

@@ -1,10 +1,9 @@
 """What the rules promise besides finality. Each function takes the module or a mutant of it."""
 
-from ruvera.consensus.messages import Lock, View, Vote
+from ruvera.consensus.messages import Lock
 from ruvera.election.checkpoint import Checkpoint
-from tests.consensus.model.cluster import parse_step
+from tests.consensus.model.cluster import Cluster, parse_step
 from tests.consensus.model.scenario import COLD_START, MEMBERS, RECOVERY, parse_scenario
-from tests.consensus.model.upgrade import create_cluster
 
 FIRST_START = """
 vote 1 COLD_START @ 0.0 1.0 2.0
@@ -12,20 +11,11 @@ round 1:COLD_START:0:/ /T1/*/ - @ 0.0 1.0 2.0
 round 1:COLD_START:0:/ /T1/*/ 1:COLD_START:0:/T1/*/ @ 0.0 1.0 2.0
 catch_up 1:COLD_START:2:/T1/*/ /T1/*/ @ 0.0 1.0 2.0
 """
-_UPGRADE = """
-old_election 1 1.0 @ 0.0
-old_append 1 /T1/x/ @ 0.0 1.0
-lead 2 COLD_START @ 0.0
-vote 2 COLD_START @ 1.0 2.0
-round 2:COLD_START:1:/T1/x/ /T1/x/T2/*/ - @ 0.0 1.0 2.0
-round 2:COLD_START:1:/T1/x/ /T1/x/T2/*/ 2:COLD_START:0:/T1/x/T2/*/ @ 0.0 1.0 2.0
-adopt 2:COLD_START:4:/T1/x/T2/*/ @ 0.0 1.0 2.0
-"""
 
 
 def run_schedule(rules, scenario, text):
     """Require that each step in `text` has an effect on all its processes."""
-    cluster = create_cluster(rules, parse_scenario(scenario))
+    cluster = Cluster(rules, parse_scenario(scenario))
     for step in map(parse_step, filter(str.strip, text.splitlines())):
         assert cluster.apply_step(step) == len(step.process_names), f"refused: {step}"
     return cluster
@@ -83,7 +73,6 @@ def verify_progress(rules):
         vote 3 RECOVERY @ 1.1
         """,
     )
-    assert run_schedule(rules, "upgrade:3:0", _UPGRADE).committed_log == "/T1/x/T2/*/"
 
 
 def prevents_progress(rules):
@@ -97,7 +86,7 @@ def prevents_progress(rules):
 def verify_one_vote_per_term(rules):
     """A leader that restarts with an old disk cannot lead a term twice, and contradict itself."""
     process = run_schedule(rules, "cold:3:0", FIRST_START).processes["0.0"]
-    votes = [process.safety.cast_vote(term, MEMBERS, process.log.get_end()) for term in (3, 3, 2)]
+    votes = [process.safety.cast_vote(term, MEMBERS) for term in (3, 3, 2)]
     assert [vote is not None for vote in votes] == [True, False, False]
 
 
@@ -169,23 +158,6 @@ def verify_consent_lapses(rules):
     assert cluster.processes["0.1"].safety.may_vote(COLD_START)
 
 
-def verify_upgrade_ends(rules):
-    """After its first two-phase commit, an older election's view changes use only locks."""
-    cluster = run_schedule(rules, "upgrade:3:0", _UPGRADE + "append /T1/x/T2/*/y/ @ 0.0")
-    process = cluster.processes["0.0"]
-    assert process.safety.get_base(process.log.get_end()).root == "/T1/x/T2/*/"
-    votes = tuple(Vote(server, b"0", 2, 4, True) for server in range(3))
-    assert not process.safety.accept_view(View(3, MEMBERS, process.log.get_end(), votes))
-
-
-def verify_single_phase_is_no_lock(rules):
-    """A checkpoint of release 0.3.0 may belong to a fork, so it proves no base."""
-    manifest = parse_scenario("upgrade:3:0").build_manifest()
-    base = Lock(1, 2, "/T1/x/", Checkpoint(1, 2, "/T1/x/", b""))
-    votes = tuple(Vote(server, b"0", 0, 0, True) for server in range(3))
-    assert not rules.is_valid_view(manifest, View(2, MEMBERS, base, votes))
-
-
 _LOCK_CONFLICT = "log.contradicts_lock(self.lock, certificate.size, certificate.root)"
 # By mutant: the promise that it breaks, if it neither breaks finality nor prevents progress.
 OTHER_PROMISES = {
@@ -209,7 +181,4 @@ OTHER_PROMISES = {
     "adopt_certificate: without self.is_initialized_late = self.may_discard_commits = False": (
         verify_consent_lapses
     ),
-    "is_upgrading: without checkpoint is None or checkpoint.kind is None": verify_upgrade_ends,
-    "_is_proved: without kind is not QuorumKind.MEMBERS": verify_upgrade_ends,
-    "_list_locks: without certificate.kind is not None": verify_single_phase_is_no_lock,
 }

@@ -3,17 +3,16 @@
 from random import Random
 
 from ruvera.election.checkpoint import QuorumKind
-from tests.consensus.model.cluster import NONE, Step, ViolationError, encode_view
+from tests.consensus.model.cluster import NONE, Cluster, Step, ViolationError, encode_view
 from tests.consensus.model.log import EMPTY_LOG, encode_rejoin, get_size, get_text
 from tests.consensus.model.scenario import COLD_START, MEMBERS, RECOVERY, VOTE_KINDS
-from tests.consensus.model.upgrade import create_cluster
 
 MOVE_COUNT = 50
 SCENARIOS = (
     *("cold:3:0", "cold:4:0", "cold:5:1", "cold:6:1", "cold:7:1", "cold:8:1", "cold:9:2"),
     *("members:3:0", "members:6:1", "full:5:1", "consent:4:0", "consent:5:1", "empty:3:0"),
-    *("empty:6:1", "close:3:0", "close:6:1", "upgrade:3:0", "upgrade:5:1", "upgrade:8:1"),
-    *("cold:25:4", "members:25:4", "upgrade:25:4", "cold:200:4", "members:200:4"),
+    *("empty:6:1", "close:3:0", "close:6:1"),
+    *("cold:25:4", "members:25:4", "cold:200:4", "members:200:4"),
 )
 
 
@@ -21,7 +20,7 @@ class Adversary:
     """Each seed draws its own probabilities, so that some schedules specialize in each attack."""
 
     def __init__(self, rules, scenario, seed):
-        self.cluster = create_cluster(rules, scenario)
+        self.cluster = Cluster(rules, scenario)
         self.steps = []
         self.rng = rng = Random(seed)
         self._view_names = []
@@ -313,44 +312,3 @@ class Adversary:
             self._send("catch_up", (names[-1], text), self._order_processes())
             count = self.cluster.count_honest_signers(MEMBERS)
             self._send("close", (text,), self._order_processes(), count)
-
-
-class UpgradeAdversary(Adversary):
-    """Schedules the messages and crashes of `UpgradedCluster`."""
-
-    def _start_cluster(self):
-        self._forgery_rate = 0
-        majority = self.cluster.manifest.disk_majority
-        self._max_term = self.rng.randint(1, 5)
-        for term in range(1, self._max_term + 1):
-            names = self._order_processes()[:majority]
-            leader = max(names, key=lambda name: self.cluster.processes[name].log.get_end().rank)
-            self._send("old_election", (term, *names), [leader])
-            for _ in range(self.rng.randint(1, 3)):
-                text = self.cluster.leader_logs[term] + f"x{self._allocate_id()}/"
-                names = [leader, *(name for name in self._order_processes() if name != leader)]
-                count = self.rng.choice((majority, self.rng.randint(1, majority)))
-                self._send("old_append", (term, text), names, count)
-
-    def _collect_votes(self, term, kind, count, processes=()):
-        # The candidate is the highest of the voters, if they are given.
-        names = [process.name for process in processes[:count]][::-1] or self._order_processes()
-        self._send("lead", (term, kind.name), names, 1)
-        return super()._collect_votes(term, kind, count, processes)
-
-    def _start_view(self, term, kind):
-        if (view_name := self.cluster.view_names.get(term)) and self._run_rounds(view_name):
-            self._view_names.append(view_name)
-
-    def _build_log(self, view_name):
-        term = int(view_name.split(":")[0])
-        self._logs[term] = [self.cluster.leader_logs[term]]
-        return super()._build_log(view_name)
-
-    def _deliver_to_non_members(self, name):
-        self._send("adopt", (name,), self._order_processes(), self._choose_count(1))
-
-
-def create_adversary(rules, scenario, seed):
-    adversary_type = UpgradeAdversary if scenario.fault_model == "upgrade" else Adversary
-    return adversary_type(rules, scenario, seed)

@@ -18,14 +18,14 @@ from tests.consensus.model.counterexamples import (
 from tests.consensus.model.exhaustive_search import LONG_BOUNDS, SHORT_BOUNDS, count_states
 from tests.consensus.model.mutants import list_mutant_names, load_mutant
 from tests.consensus.model.promises import OTHER_PROMISES, prevents_progress
-from tests.consensus.model.random_search import SCENARIOS, create_adversary
+from tests.consensus.model.random_search import SCENARIOS, Adversary
 from tests.consensus.model.scenario import parse_scenario
 
 
 def search_randomly(scenario, first_seed, duration_s):
     totals, deadline_s = Counter(), process_time() + duration_s
     for seed in count(first_seed):
-        adversary = create_adversary(safety, scenario, seed)
+        adversary = Adversary(safety, scenario, seed)
         if error := adversary.find_violation():
             steps = minimize_steps(safety, scenario, adversary.steps)
             raise AssertionError("\n".join(map(str, [f"{scenario}, seed {seed}: {error}", *steps])))

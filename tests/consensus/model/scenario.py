@@ -24,8 +24,6 @@ VOTE_KINDS = {
     "close": tuple(QuorumKind),
     # Any number of stale servers, in scripted schedules where a record or an offer exposes them.
     "detected": tuple(QuorumKind),
-    # A manifest of version 2, honest leaders, and at most majority + V - n - 1 stale servers.
-    "upgrade": (MEMBERS, COLD_START, FULL_START),
 }
 
 
@@ -40,7 +38,7 @@ class Scenario(NamedTuple):
     @property
     def honest_count(self):
         """The servers from this index on sign anything."""
-        has_malicious_servers = self.fault_model not in ("empty", "upgrade")
+        has_malicious_servers = self.fault_model != "empty"
         return self.server_count - self.fault_limit * has_malicious_servers
 
     @property
@@ -52,20 +50,17 @@ class Scenario(NamedTuple):
         manifest = SimpleNamespace(
             servers=range(self.server_count),
             fault_limit=self.fault_limit,
-            version=2 if self.fault_model == "upgrade" else 3,
         )
-        for name in ("server_count", "majority", "quorum", "allows_single_phase"):
+        for name in ("server_count", "_majority", "disk_majority", "quorum"):
             setattr(manifest, name, getattr(Manifest, name).fget(manifest))
         return manifest
 
     def compute_stale_limit(self):
         manifest = self.build_manifest()
-        kinds = {"cold": COLD_START, "full": FULL_START, "consent": RECOVERY, "upgrade": COLD_START}
+        kinds = {"cold": COLD_START, "full": FULL_START, "consent": RECOVERY}
         if self.fault_model not in kinds:
             return self.server_count
         honest_signer_count = manifest.quorum - self.fault_limit
-        if manifest.allows_single_phase:
-            honest_signer_count = manifest.disk_majority
         voter_count = count_required_signers(manifest, kinds[self.fault_model])
         return honest_signer_count + voter_count - self.server_count - 1
 

@@ -79,7 +79,7 @@ def test_model_log_answers_as_the_production_log(seed):
     for _ in range(10):
         replace_suffix(log, entries, rng)
         model = parse_log(safety, SERVER_COUNT, "/".join(["", *entries, ""]))
-        assert log.get_end().rank == model.get_end().rank
+        assert (log.get_last_term(log.size), log.size) == model.get_end().rank
         for size in range(log.size + 1):
             for server in range(SERVER_COUNT):
                 assert log.get_nonce(server, size) == expand_nonce(model.get_nonce(server, size))
@@ -94,7 +94,7 @@ def test_locked_entries_survive_any_replacements(seed):
     rng, log, entries = Random(seed), create_log(), []
     for _ in range(4):
         replace_suffix(log, entries, rng)
-    lock = log.get_end()
+    lock = Lock(log.get_last_term(log.size), log.size, log.get_root(log.size), None)
     log.set_lock(lock)
     model_lock = parse_log(safety, SERVER_COUNT, "/".join(["", *entries, ""])).get_end()
     for _ in range(rng.randint(1, 6)):
@@ -110,7 +110,7 @@ def test_locked_entries_survive_any_replacements(seed):
 def test_log_refuses_to_truncate_a_commit():
     log = create_log()
     log.append_records([LogRecord(0, b"x", NO_VERDICT)])
-    log.commit(Checkpoint(1, 1, log.get_root(1), b""))
+    log.commit(Checkpoint(1, 1, log.get_root(1), b"", QuorumKind.MEMBERS))
     with pytest.raises(InvariantError, match="cannot truncate committed entry 0"):
         log.truncate(0)
 

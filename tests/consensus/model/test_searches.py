@@ -8,7 +8,7 @@ from ruvera.consensus import safety
 from tests.consensus.model.cluster import ViolationError
 from tests.consensus.model.exhaustive_search import SHORT_BOUNDS, count_states
 from tests.consensus.model.mutants import load_mutant
-from tests.consensus.model.random_search import SCENARIOS, create_adversary
+from tests.consensus.model.random_search import SCENARIOS, Adversary
 from tests.consensus.model.scenario import parse_scenario
 
 
@@ -16,16 +16,16 @@ from tests.consensus.model.scenario import parse_scenario
 def test_random_schedules_break_no_promise(text):
     scenario, totals = parse_scenario(text), Counter()
     for seed in range(min(30, 500 // scenario.server_count)):
-        adversary = create_adversary(safety, scenario, seed)
+        adversary = Adversary(safety, scenario, seed)
         assert adversary.find_violation() is None, f"seed {seed}"
         totals += adversary.cluster.count_events()
     assert totals["MEMBERS commits"] and totals["restarts"]
 
 
-@pytest.mark.parametrize("text", ["cold:3:0", "cold:5:1", "cold:25:4", "upgrade:3:0"])
+@pytest.mark.parametrize("text", ["cold:3:0", "cold:5:1", "cold:25:4"])
 def test_one_more_stale_server_than_the_limit_forks(text):
     def find_violation(seed):
-        adversary = create_adversary(safety, parse_scenario(text), seed)
+        adversary = Adversary(safety, parse_scenario(text), seed)
         adversary.cluster.stale_limit += 1
         return adversary.find_violation()
 

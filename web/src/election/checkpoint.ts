@@ -14,7 +14,6 @@ import type { Manifest } from "./manifest.ts";
 
 const SERVER_INDEX_SIZE = 2;
 const PACKED_SIGNATURE_SIZE = SERVER_INDEX_SIZE + 64;
-const FIRST_TWO_PHASE_MANIFEST_VERSION = 3;
 
 export function defineProvenEntry(bytes: BytesSchema) {
   const checkpoint = z.strictObject({
@@ -22,9 +21,10 @@ export function defineProvenEntry(bytes: BytesSchema) {
     size: Index,
     root: bytes,
     signatures: bytes,
-    kind: z.optional(Index),
+    kind: Index,
     next_size: z.optional(Index),
     next_root: z.optional(bytes),
+    recovery_digest: z.optional(bytes),
   });
   return z.strictObject({ index: Index, payload: bytes, verdict: bytes, proof: bytes, checkpoint });
 }
@@ -38,13 +38,6 @@ type Checkpoint = ProvenEntry["checkpoint"];
 /** Returns the digest that the signers of `checkpoint` sign, and how many of them it needs. */
 function describeQuorum(manifest: Manifest, checkpoint: Checkpoint): [Uint8Array, number] {
   const { term, size, root, kind, next_size: nextSize, next_root: nextRoot } = checkpoint;
-  const fields = [manifest.digest, term, size, root];
-  if (kind === undefined) {
-    if (manifest.version >= FIRST_TWO_PHASE_MANIFEST_VERSION || nextSize || nextRoot?.length) {
-      throw new VerificationError("the checkpoint has no kind");
-    }
-    return [hashFields("checkpoint", ...fields), manifest.majority];
-  }
   const { quorum, servers } = manifest;
   const coldStartCount = Math.max(quorum, Math.ceil((3 * servers.length) / 4));
   // In the order of `QuorumKind`: members, cold start, full start, recovery.
@@ -52,8 +45,9 @@ function describeQuorum(manifest: Manifest, checkpoint: Checkpoint): [Uint8Array
   if (requiredCount === undefined) {
     throw new VerificationError(`the checkpoint has the unknown kind ${kind}`);
   }
-  const nextFields = [kind, nextSize ?? 0, nextRoot ?? new Uint8Array()];
-  return [hashFields("certificate", ...fields, ...nextFields), requiredCount];
+  const fields = [term, size, root, kind, nextSize ?? 0, nextRoot ?? new Uint8Array()];
+  const recoveryDigest = checkpoint.recovery_digest ?? new Uint8Array();
+  return [hashFields("certificate", manifest.digest, ...fields, recoveryDigest), requiredCount];
 }
 
 /** Requires at least `requiredCount` packed `signatures` on `digest`, all valid and distinct. */
