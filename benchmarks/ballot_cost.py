@@ -25,7 +25,7 @@ from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 from tests.support.clusters import attach_permits, create_receipt, create_welcome
-from tests.support.elections import create_test_election
+from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal
 
@@ -42,8 +42,12 @@ def create_ledger(
     rng = Random(0)
     indexes = rng.sample(range(roll_size), voter_count)
     credentials = [generate_credential(index, rng) for index in indexes]
-    keys = {item.voter_index: item.derive_signing_key().public_key for item in credentials}
-    roll = Roll.from_public_keys(keys.get(index) or rng.randbytes(32) for index in range(roll_size))
+    keys = {
+        item.voter_index: item.derive_signing_key(ELECTION_ID).public_key for item in credentials
+    }
+    roll = Roll.from_public_keys(
+        (keys.get(index) or rng.randbytes(32) for index in range(roll_size)), ELECTION_ID
+    )
     election = create_test_election(server_count, 1, option_count)
     manifest = replace(election.manifest, roll_size=roll.size, roll_root=roll.root)
     ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest, roll=roll))

@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.roll_source import load_roll_source
 from ruvera.api.officer_responses import AmendmentPage, VotedPage
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.election.amendments import VotingResumed
@@ -66,6 +67,8 @@ class ScriptedElection:
         template, roll = elections.create_test_election(SERVER_COUNT, 10), Roll.open(Path("roll"))
         manifest = replace(
             elections.replace_question(template.manifest, text=question),
+            election_id=roll.election_id,
+            case_sensitive_ids=load_roll_source(Path("roll"), roll).case_sensitive_ids,
             roll_size=roll.size,
             roll_root=roll.root,
         )
@@ -110,7 +113,7 @@ class ScriptedElection:
     def is_working(self, code):
         credential = parse_code(code)
         index, electorate = credential.voter_index, Electorate(self.ledger.election.roll, self.log)
-        public_key = credential.derive_signing_key().public_key
+        public_key = credential.derive_signing_key(self.log.manifest.election_id).public_key
         return self.log.has_key(index) and electorate.get_public_key(index) == public_key
 
     def roll_back_ledger(self, amendment_count):

@@ -8,11 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.admin.amendment_session import AmendmentSession
+from ruvera.admin.officer_key import compute_member_tag
 from ruvera.client.api import ApiError, UnreachableError
-from ruvera.crypto.hashing import hash_fields
-from ruvera.election.credentials import SECRET_SIZE, Credential, format_code
+from ruvera.crypto.signing import SigningKey
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 from tests.support.amendments import append_amendment
 from tests.support.elections import OFFICER_KEY, create_test_election
@@ -180,15 +181,6 @@ def test_addition_is_checked_again_after_a_concurrent_one(election):
     assert len(election.log.entries) == 1
 
 
-def test_addition_of_release_0_4_0_is_recognized(election):
-    fields = (OFFICER_KEY.seed, election.ledger.manifest.digest, b"N1", 1, 12)
-    credential = Credential(12, hash_fields("amended-credential", *fields)[:SECRET_SIZE])
-    public_key = credential.derive_signing_key().public_key
-    append_amendment(election.ledger, "add", voter_index=12, public_key=public_key)
-    assert election.get_code("amend add N1") == format_code(credential)
-    assert election.is_working(election.get_code("amend reissue N1"))
-
-
 def test_case_sensitive_id_selects_no_other_member(create_election):
     election = create_election("member_id", "A{0}", options="--case-sensitive-ids")
     for command in ("roll lookup", "amend remove", "amend reissue"):
@@ -283,9 +275,9 @@ def test_lookup_prints_the_working_code_of_a_second_election_on_the_same_roll(el
 
 def test_copy_without_the_import_options_does_not_add_a_member_again(election):
     Path(SECOND, "codes-import.json").unlink()
-    election.run_command("amend add EVA --allow-similar")
-    result = election.run_command("amend add EVA --allow-similar", 1, SECOND)
-    assert "codes-import.json" in result.stderr and len(election.log.entries) == 1
+    code = election.get_code("amend add EVA --allow-similar")
+    assert election.get_code("amend add Eva --allow-similar", SECOND) == code
+    assert len(election.log.entries) == 1
 
 
 def test_batch_continues_after_an_outage_between_two_members(election, monkeypatch):
@@ -415,23 +407,22 @@ def test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued(create_
     assert election.is_working(election.get_code(f"amend add X2 {EVA}", SECOND))
 
 
-def add_member_between_recoveries(election):
-    election.recover_ledger(0)
-    election.run_command("amend resume --yes")
-    election.run_command("amend add N1")
-    election.recover_ledger(0)
-    election.run_command("amend resume --yes")
-
-
-def test_refused_repetition_after_two_recoveries_names_a_working_remedy(election):
-    add_member_between_recoveries(election)
-    assert "members on that copy" in election.run_command("amend add N1", 1, SECOND).stderr
-    assert election.is_working(election.get_code("amend add N2"))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K209: only the first copy has the recovery's ID"
-)
 def test_copy_repeats_an_addition_from_between_two_recoveries(election):
-    add_member_between_recoveries(election)
-    assert election.is_working(election.get_code("amend add N1", SECOND))
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    code = election.get_code("amend add N1")
+    election.recover_ledger(0)
+    election.run_command("amend resume --yes")
+    assert election.get_code("amend add N1 --allow-similar", SECOND) == code
+    assert election.is_working(code) and election.log.member_count == 13
+
+
+def test_member_tag_depends_on_the_officers_key_and_the_election(election):
+    manifest = election.log.manifest
+    election.run_command("amend add N1")
+    assert election.log.entries[0].member_tag == compute_member_tag(manifest, OFFICER_KEY, "n1")
+    other_tags = [
+        compute_member_tag(manifest, SigningKey(bytes(32)), "n1"),
+        compute_member_tag(replace(manifest, election_id=bytes(16)), OFFICER_KEY, "n1"),
+    ]
+    assert election.log.entries[0].member_tag not in other_tags

@@ -4,9 +4,10 @@ import pytest
 
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.helpdesk import CodeStatus, search_members, write_non_voters
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.credentials import Credential, format_code, read_voter_index
 from ruvera.errors import InputError
+from tests.support.amendments import sign_next_amendment
 from tests.support.elections import create_test_election
 
 MANIFEST = create_test_election(1, 12).manifest
@@ -111,7 +112,9 @@ def test_voter_index_is_read_from_a_code(voter_index):
 
 
 def test_reminder_omits_a_code_that_was_reissued_elsewhere(codes):
-    log = AmendmentLog(MANIFEST, [Amended(1, AmendmentKind.REISSUE, 0, bytes(32), 0, bytes(64))])
+    log = AmendmentLog(
+        MANIFEST, [sign_next_amendment(AmendmentLog(MANIFEST), "reissue", public_key=bytes(32))]
+    )
     _, counts = write_non_voters(codes, log, b"\0\0" + b"\1" * 10, OUTPUT_PATH, includes_codes=True)
     assert counts == {CodeStatus.OUTDATED: 1, CodeStatus.VALID: 1}
     assert [row.voter_index for row in CodesFile(OUTPUT_PATH).iterate_rows()] == [1]

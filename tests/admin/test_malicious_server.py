@@ -14,13 +14,13 @@ from ruvera.api.officer_responses import AmendmentPage, VotedPage
 from ruvera.api.responses import ErrorResponse, ResultResponse, RollMembership, StatusResponse
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate
 from ruvera.election.result import build_result
-from tests.support.amendments import append_amendment
+from tests.support.amendments import append_amendment, sign_next_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
-from tests.support.elections import HOST, OFFICER_KEY
+from tests.support.elections import ELECTION_ID, HOST
 from tests.support.https import start_https_server
 from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
@@ -124,7 +124,7 @@ async def test_one_server_cannot_present_a_replaced_key_as_current(ledger, bodie
         return RollMembership(key, *electorate.prove_keys({3: key}))
 
     old_membership, new_credential = build_membership(), generate_credential(3, Random(0))
-    new_key = new_credential.derive_signing_key().public_key
+    new_key = new_credential.derive_signing_key(ELECTION_ID).public_key
     append_amendment(ledger, "reissue", voter_index=3, public_key=new_key)
     bodies["/v1/roll/3"] = [old_membership] + [build_membership()] * 2
     for credential in (new_credential, ledger.election.credentials[3]):
@@ -199,7 +199,7 @@ async def test_one_server_cannot_forge_omit_or_replace_an_amendment(ledger, bodi
     for voter_index in (1, 2):
         append_amendment(ledger, "revoke", voter_index=voter_index)
     first, second = ledger.state.amendments.entries
-    uncommitted = sign_amendment(ledger.manifest, OFFICER_KEY, 1, AmendmentKind.REMOVE)
+    uncommitted = sign_next_amendment(AmendmentLog(ledger.manifest), AmendmentKind.REMOVE)
     forgery = replace(first, voter_index=9)
     bodies["/v1/amendments?start=1"] = [build_page()]
     bodies["/v1/amendments?start=2"] = [build_page()] * 5

@@ -13,6 +13,7 @@ from ruvera.election.decision_rules import MajorityRule, Rules
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import load_manifest
 from ruvera.election.result import build_result
+from ruvera.election.roll import Roll
 from tests.admin.scripted_election import FIRST
 from tests.end_to_end.commands import run_ruvera
 
@@ -341,13 +342,10 @@ def test_second_election_on_an_amended_roll_is_refused(run_command, election):
     run_command(command)
 
 
-@pytest.mark.parametrize("suffix", [".json", ".pending"])
-def test_history_of_an_earlier_release_may_have_amended_any_roll(run_command, election, suffix):
-    election.run_command("amend remove A1")
-    [path] = Path(FIRST).glob("amendments-*.json")
-    document = {"version": 1, "amendments": json.loads(path.read_text())["amendments"]}
-    Path(path.name).with_suffix(suffix).write_text(json.dumps(document))
-    assert "move that file" in run_command(CREATE_COMMAND, 1).stderr
+def test_history_of_an_earlier_release_does_not_block_a_new_election(run_command):
+    Path(f"amendments-{'0' * 16}.json").write_text(json.dumps({"version": 2, "roll_root": ""}))
+    run_command(CREATE_COMMAND)
+    assert load_manifest(Path("election")).election_id == Roll.open(Path("election")).election_id
 
 
 def test_browser_url_of_the_inventory_is_the_default_of_the_page(run_command):

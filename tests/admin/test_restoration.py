@@ -19,13 +19,9 @@ def get_history_path():
     return path
 
 
-@pytest.mark.parametrize("history_version", [1, 2])
-def test_dropped_amendments_are_restored_in_order_before_a_new_one(election, history_version):
+def test_dropped_amendments_are_restored_in_order_before_a_new_one(election):
     for command in ("revoke A1", "reissue A1", "revoke A1", "add N1"):
         election.run_command(f"amend {command}")
-    if history_version == 1:
-        amendments = json.loads(get_history_path().read_text())["amendments"]
-        get_history_path().write_text(json.dumps({"version": 1, "amendments": amendments}))
     expected_amendments = election.log.entries
     election.recover_ledger(1)
     output = election.run_command("amend reissue A1").stdout
@@ -48,8 +44,9 @@ def test_amendment_that_cannot_be_restored_is_reported_and_later_codes_stay_vali
 def test_changed_history_is_not_signed(election):
     election.run_command("amend revoke A1")
     get_history_path().write_text(get_history_path().read_text().replace("revoke", "remove"))
+    election.recover_ledger(0)
     assert "was changed" in election.run_command("amend revoke A2", 1).stderr
-    assert len(election.log.entries) == 1
+    assert not election.log.entries
 
 
 def test_resume_compares_its_history_although_no_recovery_awaits(election):
@@ -61,16 +58,26 @@ def test_resume_compares_its_history_although_no_recovery_awaits(election):
     assert election.log.entries == expected_amendments
 
 
-def test_ledger_that_has_changed_since_its_recovery_gets_a_list_of_differences(election):
-    election.run_command("amend revoke A1", computer=SECOND)
+def test_amendment_is_restored_after_voting_resumed_unless_its_member_has_a_later_one(election):
+    code = election.get_code("amend reissue A1", SECOND)
+    election.run_command("amend remove A2", computer=SECOND)
     election.recover_ledger(0)
     election.run_command("amend revoke A2")
     election.run_command("amend resume --yes")
-    for command, exit_code in (("amend revoke A3", 0), ("amend resume", 1)):
-        assert "Lost in a recovery" in election.run_command(command, exit_code, SECOND).stderr
-    assert len(election.log.entries) == 2
-    election.run_command("amend revoke A1")
+    assert election.run_command("amend resume", 1, SECOND).stderr.count("Lost in a recovery") == 1
+    assert election.is_working(code) and election.log.member_count == 12
+    assert "member_id A2" in election.run_command("amend list", computer=SECOND).stderr
     assert election.run_command("amend resume", computer=SECOND).stderr == ""
+
+
+def test_lost_amendment_is_not_restored_after_a_second_recovery(election):
+    replaced_code = election.get_code("amend reissue A1", SECOND)
+    election.recover_ledger(0)
+    latest_code = election.get_code("amend reissue A1")
+    assert "Lost in a recovery" in election.restore_history(SECOND).stderr
+    election.recover_ledger(0)
+    election.restore_history(SECOND)
+    assert election.is_working(latest_code) and not election.is_working(replaced_code)
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
@@ -182,9 +189,6 @@ def test_former_member_is_not_added_again_after_voting_with_the_first_code(elect
     assert not election.is_working(code)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K81: a restored revocation looks like a new one"
-)
 def test_reissue_is_restored_after_another_computer_has_restored_the_revocation(election):
     election.run_command("amend revoke A1")
     code = election.get_code("amend reissue A1", SECOND)
@@ -217,16 +221,13 @@ def test_extension_that_is_signed_again_outlasts_the_deletion_of_its_first_file(
     assert decided_paths and election.log.closes_at_s == closes_at_s
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K81: a history of 0.4.0 names no recovery"
-)
-def test_reissue_in_a_history_of_an_earlier_release_is_restored_after_a_second_recovery(election):
+def test_reissue_in_a_history_without_recovery_ids_is_restored_after_a_second_recovery(election):
     election.recover_ledger(0)
     election.run_command("amend resume --yes")
     election.run_command("amend revoke A1")
     code = election.get_code("amend reissue A1")
-    amendments = json.loads(get_history_path().read_text())["amendments"]
-    get_history_path().write_text(json.dumps({"version": 1, "amendments": amendments}))
+    document = json.loads(get_history_path().read_text())
+    get_history_path().write_text(json.dumps(document | {"recovery_ids": []}))
     election.recover_ledger(1)
     election.run_command("amend resume --yes")
     assert election.is_working(code)

@@ -219,7 +219,7 @@ def test_import_issues_one_valid_code_for_each_member(run_command, monkeypatch, 
     for row in rows:
         credential = parse_code(row["code"])
         voter_indexes.append(credential.voter_index)
-        public_key = credential.derive_signing_key().public_key
+        public_key = credential.derive_signing_key(roll.election_id).public_key
         assert roll.get_public_key(credential.voter_index) == public_key
         assert row["link"] == f"https://vote.example.org/#code={row['code']}"
         assert row["name"].encode() not in bytes(roll.data)

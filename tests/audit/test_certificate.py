@@ -23,7 +23,7 @@ from ruvera.page.certificate_files import write_certificate
 from ruvera.page.site import build_site
 from ruvera.page.translation import load_english
 from tests.support.amendments import append_amendment
-from tests.support.elections import create_test_election, replace_question
+from tests.support.elections import ELECTION_ID, create_test_election, replace_question
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import RecordWriter, commit_subtotal, create_evidence
 
@@ -42,7 +42,7 @@ def write_amended_record(path, *, uses_old_code=False):
     credentials = list(ELECTION.credentials[1:10])
     for kind, index in (("reissue", 0), ("add", 12)):
         credentials.append(generate_credential(index, Random(index)))
-        public_key = credentials[-1].derive_signing_key().public_key
+        public_key = credentials[-1].derive_signing_key(ELECTION_ID).public_key
         append_amendment(ledger, kind, voter_index=index, public_key=public_key)
     append_amendment(ledger, "remove", voter_index=11)
     electorate = Electorate(ELECTION.roll, ledger.state.amendments)

@@ -214,7 +214,7 @@ def test_code_of_a_receipt_file_is_checked_against_the_roll(ledger, tmp_path):
     assert "Not checked: whether the ballot is still in the count" in check_receipt(own_code, 0)
     assert "receipt of voter 0, expected 1" in check_receipt(other_code, 1)
     assert "not on the roll" in check_receipt(UNKNOWN_CODE, 1)
-    (tmp_path / "roll.bin").write_bytes(Roll.from_public_keys([bytes(32)] * 60).data)
+    (tmp_path / "roll.bin").write_bytes(Roll.from_public_keys([bytes(32)] * 60, bytes(16)).data)
     assert "belongs to another election" in check_receipt(own_code, 1)
     (tmp_path / "roll.bin").unlink()
     assert "Only the code's voter index is compared" in check_receipt(own_code, 0)

@@ -4,19 +4,25 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.amendments import AmendmentKind, sign_amendment, verify_extension
+from ruvera.election.amendments import (
+    AmendmentKind,
+    AmendmentLog,
+    resign_amendment,
+    verify_extension,
+)
 from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
-from tests.support.amendments import append_amendment
-from tests.support.elections import OFFICER_KEY, create_test_election, replace_question
+from tests.support.amendments import append_amendment, sign_next_amendment
+from tests.support.elections import ELECTION_ID, OFFICER_KEY, create_test_election, replace_question
 from tests.support.ledgers import LedgerBuilder
 
 ELECTION = create_test_election(5, 30, closes_at_s=1000)
 MANIFEST = ELECTION.manifest
 NEW_KEY = SigningKey(Random(1).randbytes(32))
-GRANT = sign_amendment(
-    MANIFEST, OFFICER_KEY, 1, AmendmentKind.REISSUE, voter_index=3, public_key=NEW_KEY.public_key
+LOG = AmendmentLog(MANIFEST)
+GRANT = sign_next_amendment(
+    LOG, AmendmentKind.REISSUE, voter_index=3, public_key=NEW_KEY.public_key
 )
 
 
@@ -39,12 +45,16 @@ def amend_voter(ledger, kind, voter_index):
         replace(GRANT, kind=AmendmentKind.ADD),
         replace(GRANT, voter_index=4),
         replace(GRANT, public_key=OFFICER_KEY.public_key),
-        sign_amendment(MANIFEST, NEW_KEY, 1, AmendmentKind.REMOVE),
-        sign_amendment(
-            replace_question(MANIFEST, text="Other"), OFFICER_KEY, 1, AmendmentKind.REMOVE
-        ),
-        sign_amendment(MANIFEST, OFFICER_KEY, 1, AmendmentKind.REISSUE),
-        sign_amendment(MANIFEST, OFFICER_KEY, 1, AmendmentKind.REMOVE, closes_at_s=2000),
+        replace(GRANT, member_tag=bytes(16)),
+        replace(GRANT, nonce=bytes(16)),
+        replace(GRANT, previous_nonce=bytes(16)),
+        resign_amendment(MANIFEST, NEW_KEY, 1, GRANT),
+        resign_amendment(replace_question(MANIFEST, text="Other"), OFFICER_KEY, 1, GRANT),
+        sign_next_amendment(LOG, "reissue"),
+        sign_next_amendment(LOG, "remove", closes_at_s=2000),
+        sign_next_amendment(LOG, "remove", nonce=b""),
+        sign_next_amendment(LOG, "remove", member_tag=b""),
+        sign_next_amendment(LOG, "extend", closes_at_s=2000, nonce=bytes(16)),
     ],
 )
 def test_forged_or_malformed_amendment_is_rejected(ledger, amendment):
@@ -56,6 +66,30 @@ def test_replayed_grant_does_not_undo_a_revocation(ledger):
     assert amend_voter(ledger, "revoke", 3) is None
     assert ledger.append_entry(GRANT).rejection == "wrong_sequence"
     assert amend_voter(ledger, "revoke", 3) == "already_revoked"
+
+
+def test_member_is_added_once_until_a_removal(ledger):
+    fields = {"member_tag": b"t" * 16, "public_key": NEW_KEY.public_key}
+    assert append_amendment(ledger, "add", voter_index=30, **fields) is None
+    assert append_amendment(ledger, "add", voter_index=31, **fields) == "already_a_member"
+    assert append_amendment(ledger, "revoke", voter_index=30, member_tag=b"t" * 16) is None
+    assert append_amendment(ledger, "add", voter_index=31, **fields) == "already_a_member"
+    assert append_amendment(ledger, "remove", voter_index=30, member_tag=b"t" * 16) is None
+    assert append_amendment(ledger, "add", voter_index=31, **fields) is None
+    assert ledger.state.amendments.member_count == 31
+
+
+def test_amendment_must_continue_the_chain_of_its_member(ledger):
+    ledger.append_entry(GRANT)
+    for fields in (
+        {"voter_index": 3, "previous_nonce": b""},
+        {"voter_index": 3, "previous_nonce": b"n" * 16},
+        {"voter_index": 3, "member_tag": b"t" * 16},
+        {"voter_index": 4, "member_tag": GRANT.member_tag},
+        {"voter_index": 4, "previous_nonce": GRANT.nonce},
+    ):
+        assert append_amendment(ledger, "revoke", **fields) == "wrong_predecessor"
+    assert append_amendment(ledger, "revoke", voter_index=3, previous_nonce=GRANT.nonce) is None
 
 
 def test_closing_time_only_moves_later_and_only_until_the_grace_ends(ledger):
@@ -101,7 +135,7 @@ def test_superseded_key_stays_provable_but_is_not_current(ledger):
     electorate = Electorate(ELECTION.roll, ledger.state.amendments)
     ledger.append_entry(GRANT)
     append_amendment(ledger, "reissue", voter_index=3, public_key=OFFICER_KEY.public_key)
-    for key in (ELECTION.credentials[3].derive_signing_key(), NEW_KEY, OFFICER_KEY):
+    for key in (ELECTION.credentials[3].derive_signing_key(ELECTION_ID), NEW_KEY, OFFICER_KEY):
         signature = key.sign(b"join")
         assert electorate.is_superseded(3, b"join", signature) == (key is not OFFICER_KEY)
         assert electorate.find_signing_key(3, b"join", signature) == key.public_key

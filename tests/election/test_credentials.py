@@ -11,6 +11,7 @@ from ruvera.election.credentials import (
 )
 from ruvera.election.manifest import MAX_ROLL_SIZE
 from ruvera.errors import InputError
+from tests.support.elections import ELECTION_ID
 
 CREDENTIAL = Credential(1, bytes(range(12)))
 CODE = "0000-2001-081G-8186-0W40-J2GB-WM5R"
@@ -18,8 +19,8 @@ CODE = "0000-2001-081G-8186-0W40-J2GB-WM5R"
 
 def test_code_format_and_key_derivation_are_stable():
     assert format_code(CREDENTIAL) == CODE
-    expected_key = "161655539b31166e72b45225b25886237bebbec5c5b9c06f86fa21067c89596f"
-    assert CREDENTIAL.derive_signing_key().public_key.hex() == expected_key
+    expected_key = "3eadd80d26ce3d1b1f9cdc3009140b5b8fd0b9d5272d73dd0629771fd7a77dd3"
+    assert CREDENTIAL.derive_signing_key(ELECTION_ID).public_key.hex() == expected_key
 
 
 @pytest.mark.parametrize("voter_index", [0, 1_999_999, MAX_ROLL_SIZE - 1])
@@ -83,9 +84,14 @@ def test_malformed_code_names_the_cause(text, message):
         parse_code(text)
 
 
+def test_code_has_another_key_in_each_election():
+    keys = {CREDENTIAL.derive_signing_key(item).public_key for item in (ELECTION_ID, bytes(16))}
+    assert len(keys) == 2
+
+
 def test_voter_index_salts_the_key():
-    other_key = Credential(2, CREDENTIAL.secret).derive_signing_key()
-    assert other_key.public_key != CREDENTIAL.derive_signing_key().public_key
+    other_key = Credential(2, CREDENTIAL.secret).derive_signing_key(ELECTION_ID)
+    assert other_key.public_key != CREDENTIAL.derive_signing_key(ELECTION_ID).public_key
 
 
 def test_repr_omits_the_secret():

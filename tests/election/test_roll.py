@@ -1,14 +1,14 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_multiproof
 from ruvera.election import roll as roll_module
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll, derive_public_keys, verify_membership, verify_roll
+from ruvera.election.roll import Roll, build_roll, verify_membership, verify_roll
 from ruvera.errors import InputError, VerificationError
-from tests.support.elections import create_test_election
+from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.strategies import reproducible, rngs
 
 ELECTION = create_test_election(3, 21)
@@ -22,20 +22,20 @@ def test_mapped_roll_proves_every_member(tmp_path, voter_count):
     roll = Roll.open(tmp_path)
     verify_roll(election.manifest, roll)
     for index, credential in enumerate(election.credentials):
-        public_key = credential.derive_signing_key().public_key
+        public_key = credential.derive_signing_key(ELECTION_ID).public_key
         assert roll.get_public_key(index) == public_key
         verify_membership(election.manifest, index, public_key, roll.prove_membership(index))
 
 
 @reproducible
-@given(st.sampled_from([(1, 32), (2, 16)]), st.integers(1, 140), rngs)
-def test_multiproof_binds_every_key_and_every_hash(roll_format, size, rng):
-    version, hash_size = roll_format
+@given(st.integers(1, 140), rngs)
+def test_multiproof_binds_every_key_and_every_hash(size, rng):
+    hash_size = 16
     keys = [rng.randbytes(32) for _ in range(size)]
     root = MerkleTree([hash_leaf(key, hash_size) for key in keys], hash_size).get_root(size)
     indexes = rng.sample(range(size), rng.randint(1, min(size, 30)))
     leaves = {index: hash_leaf(keys[index], hash_size) for index in indexes}
-    proof = Roll.from_public_keys(keys, version).prove_members(indexes)
+    proof = Roll.from_public_keys(keys, ELECTION_ID).prove_members(indexes)
     verify_multiproof(leaves, size, proof, root, hash_size)
     for invalid_leaves, invalid_proof in [
         ({}, b""),
@@ -51,19 +51,7 @@ def test_multiproof_binds_every_key_and_every_hash(roll_format, size, rng):
             verify_multiproof(invalid_leaves, size, invalid_proof, root, hash_size)
 
 
-def test_new_manifest_accepts_a_version_1_roll_but_no_proof_of_the_other_version():
-    new_roll, key = ELECTION.roll, ELECTION.roll.get_public_key(4)
-    old_roll = Roll.from_public_keys(map(new_roll.get_public_key, range(21)), version=1)
-    assert len(old_roll.prove_membership(4)) == 2 * len(new_roll.prove_membership(4))
-    for roll, other_roll in [(old_roll, new_roll), (new_roll, old_roll)]:
-        manifest = replace(ELECTION.manifest, roll_root=roll.root)
-        verify_roll(manifest, roll)
-        verify_membership(manifest, 4, key, roll.prove_membership(4))
-        with pytest.raises(VerificationError):
-            verify_membership(manifest, 4, key, other_roll.prove_membership(4))
-
-
-@pytest.mark.parametrize("root_size", [0, 1, 15, 33])
+@pytest.mark.parametrize("root_size", [0, 1, 15, 32])
 def test_manifest_refuses_a_root_of_another_size(root_size):
     with pytest.raises(InputError, match=f"roll_root has {root_size} bytes"):
         Manifest(**asdict(ELECTION.manifest) | {"roll_root": bytes(root_size)})
@@ -87,7 +75,10 @@ def test_index_outside_the_roll_is_refused(voter_index):
         (b"", "empty file"),
         (b"member_id,name,email\n", "not a roll file"),
         (ROLL_DATA[:-1], "bytes, expected"),
-        (ROLL_DATA[:11] + b"\x03" + ROLL_DATA[12:], "has version 3"),
+        (
+            ROLL_DATA[:11] + b"\x02" + ROLL_DATA[12:],
+            "has version 2, expected 3; a new election needs",
+        ),
     ],
     ids=["empty", "csv", "truncated", "version"],
 )
@@ -108,5 +99,4 @@ def test_change_of_any_key_or_tree_node_is_detected():
 def test_parallel_key_derivation_keeps_the_order(monkeypatch):
     monkeypatch.setattr(roll_module, "KEYS_PER_TASK", 1)
     monkeypatch.setattr(roll_module, "_MAX_PROCESS_COUNT", 2)
-    expected_keys = [ELECTION.roll.get_public_key(index) for index in range(21)]
-    assert derive_public_keys(ELECTION.credentials) == expected_keys
+    assert build_roll(ELECTION.credentials, ELECTION_ID).data == ROLL_DATA

@@ -38,7 +38,7 @@ from tests.support.clusters import (
     create_receipt,
     start_voters,
 )
-from tests.support.elections import create_test_election
+from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import build_complete_ledger
 from tests.support.records import RecordWriter
 
@@ -118,7 +118,9 @@ def sign_hello(election: SimulatedElection, data: bytes) -> bytes:
     if not isinstance(frame, frames.Hello):
         return data
     credential = election.configuration.credentials[frame.join.header.voter_index]
-    header = sign_header(election.manifest, frame.join.header, credential.derive_signing_key())
+    header = sign_header(
+        election.manifest, frame.join.header, credential.derive_signing_key(ELECTION_ID)
+    )
     return encode(replace(frame, join=replace(frame.join, header=header)))
 
 

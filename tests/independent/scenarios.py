@@ -11,8 +11,9 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import generate_credential
+from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY
 
 SUPERSEDED_EXIT_STATUS = 3
@@ -436,7 +437,7 @@ async def submit_amendment(election, kind, **fields):
     manifest = election.manifest
     submission = AmendmentSubmission(
         AmendmentLog(manifest),
-        lambda log: sign_amendment(manifest, OFFICER_KEY, log.next_sequence, kind, **fields),
+        lambda log: sign_next_amendment(log, kind, **fields),
     )
     with suppress(AmendmentRejectedError):
         amendment = await submission.wait_for_commit(AMENDMENT_TIMEOUT_S, lambda _cause: None)
@@ -455,7 +456,11 @@ async def amend_members(election):
         await asyncio.sleep(1)
         voter_index = next_index if kind == "add" else old_credential.voter_index
         credential = generate_credential(voter_index, rng)
-        key = credential.derive_signing_key().public_key if kind in ("add", "reissue") else b""
+        key = (
+            credential.derive_signing_key(election.manifest.election_id).public_key
+            if kind in ("add", "reissue")
+            else b""
+        )
         if await submit_amendment(election, kind, voter_index=voter_index, public_key=key):
             next_index += kind == "add"
             election.schedule_voter(time_s, old_credential, is_entitled=False)

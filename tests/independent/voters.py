@@ -94,7 +94,7 @@ async def _cast_ballot(election, voter, store, began_s):
     manifest, rng = election.manifest, election.rng
     cast = Cast(
         voter.credential.voter_index,
-        voter.credential.derive_signing_key().public_key,
+        voter.credential.derive_signing_key(manifest.election_id).public_key,
         choice=rng.randrange(len(manifest.options)),
         is_entitled=voter.is_entitled and voter.vanish_tag is None,
         has_true_clock=voter.clock_offset_s == 0,

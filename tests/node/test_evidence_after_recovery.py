@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import ClusterOpened
@@ -20,7 +20,8 @@ from tests.node.test_evidence_store import (
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
 from tests.simulation.test_dropped_receipts import recover_from_backups
-from tests.support.elections import OFFICER_KEY
+from tests.support.amendments import sign_next_amendment
+from tests.support.elections import ELECTION_ID
 from tests.support.records import create_evidence
 
 
@@ -35,9 +36,9 @@ def election():
 def test_draft_is_not_attested_if_it_depends_on_a_grant_after_its_opening(election):
     context, manifest = election.world.hosts[2].program.context, election.manifest
     credential = generate_credential(0, election.rng)
-    key = credential.derive_signing_key().public_key
-    grant = sign_amendment(
-        manifest, OFFICER_KEY, 1, AmendmentKind.REISSUE, voter_index=0, public_key=key
+    key = credential.derive_signing_key(ELECTION_ID).public_key
+    grant = sign_next_amendment(
+        AmendmentLog(manifest), AmendmentKind.REISSUE, voter_index=0, public_key=key
     )
     votes = [(item, 0) for item in (credential, *election.configuration.credentials[1:12])]
     electorate = Electorate(context.roll, AmendmentLog(manifest, [grant]))

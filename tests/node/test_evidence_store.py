@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.evidence import store
@@ -16,7 +16,7 @@ from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
-from tests.support.elections import OFFICER_KEY
+from tests.support.amendments import sign_next_amendment
 from tests.support.ledgers import add_signature, create_subtotal
 
 CLUSTER_ID = b"c" * 32
@@ -314,8 +314,8 @@ def test_draft_with_a_withdrawn_key_is_refused(election):
     context, draft = host.program.context, read_evidence(host.disk, cluster_id).draft
     store.verify_cluster_draft(context, cluster_id, draft)
     voter = entry.subtotal.voter_indexes[0]
-    amendment = sign_amendment(
-        election.manifest, OFFICER_KEY, 1, AmendmentKind.REVOKE, voter_index=voter
+    amendment = sign_next_amendment(
+        AmendmentLog(election.manifest), AmendmentKind.REVOKE, voter_index=voter
     )
     context.state.amendments.append(amendment)
     with pytest.raises(VerificationError, match="withdrawn"):

@@ -14,13 +14,14 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import format_code
 from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
 from ruvera.page import local_server
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.page.election_controller import ElectionController, cast_ballots
+from tests.support.amendments import sign_next_amendment
 
 OFFICER_KEY = SigningKey(bytes(32))
 HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
@@ -52,16 +53,14 @@ class Controller(ElectionController):
 
     async def commit_amendment(self, kind: str, fields: dict) -> None:
         def sign_next(log: AmendmentLog):
-            return sign_amendment(
-                log.manifest, OFFICER_KEY, log.next_sequence, AmendmentKind(kind), **fields
-            )
+            return sign_next_amendment(log, AmendmentKind(kind), **fields)
 
         submission = AmendmentSubmission(AmendmentLog(self.cluster.manifest), sign_next)
         await submission.wait_for_commit(AMENDMENT_TIMEOUT_S, sys.stderr.write)
 
     async def grant_code(self, kind: str, voter_index: int) -> str:
         credential = derive_credential(1, voter_index)
-        public_key = credential.derive_signing_key().public_key
+        public_key = credential.derive_signing_key(self.cluster.manifest.election_id).public_key
         await self.commit_amendment(kind, {"voter_index": voter_index, "public_key": public_key})
         return format_code(credential)
 

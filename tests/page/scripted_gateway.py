@@ -46,7 +46,10 @@ def create_full_size_ledger(option_count: int, voter_count: int) -> LedgerBuilde
     election = create_test_election(SERVER_COUNT, voter_count, option_count)
     keys = [election.roll.get_public_key(index) for index in range(voter_count)]
     rng = Random(0)
-    roll = Roll.from_public_keys(keys + [rng.randbytes(32) for _ in range(ROLL_SIZE - voter_count)])
+    roll = Roll.from_public_keys(
+        keys + [rng.randbytes(32) for _ in range(ROLL_SIZE - voter_count)],
+        election.roll.election_id,
+    )
     fields = msgspec.structs.asdict(election.manifest) | {
         "roll_size": roll.size,
         "roll_root": roll.root,

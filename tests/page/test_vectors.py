@@ -19,6 +19,7 @@ from ruvera.errors import InputError, RuveraError
 from ruvera.protocol.device import Device
 from tests.page.device_vectors import observe_device
 from tests.page.vectors import VECTORS_PATH
+from tests.support.elections import ELECTION_ID
 
 VECTORS = json.loads(VECTORS_PATH.read_bytes())
 MANIFEST = decode_manifest(VECTORS["manifestFile"].encode())
@@ -41,7 +42,9 @@ def test_code(vector):
     else:
         credential = parse_code(vector["text"])
         assert credential.voter_index == vector["voterIndex"]
-        assert credential.derive_signing_key().public_key == b64decode(vector["publicKey"])
+        assert credential.derive_signing_key(ELECTION_ID).public_key == b64decode(
+            vector["publicKey"]
+        )
 
 
 @pytest.mark.parametrize("vector", VECTORS["points"], ids=itemgetter("name"))

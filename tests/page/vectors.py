@@ -30,6 +30,7 @@ from ruvera.protocol.digests import compute_gateway_digest
 from ruvera.protocol.shares import encode_openings
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
+from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
 VECTORS_PATH = Path(__file__).with_name("vectors.json")
@@ -54,7 +55,7 @@ def generate_code_vectors(ledger: LedgerBuilder) -> list[dict]:
         "\u00d1" + code[1:]: "character",
         "2" + code[1:]: "checksum",
     }
-    public_key = credential.derive_signing_key().public_key
+    public_key = credential.derive_signing_key(ELECTION_ID).public_key
     return [{"text": text, "voterIndex": 1, "publicKey": public_key} for text in valid_texts] + [
         {"text": text, "defect": defect} for text, defect in invalid_texts.items()
     ]

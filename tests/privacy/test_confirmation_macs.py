@@ -12,6 +12,7 @@ from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
 from tests.support.clusters import ScriptedCluster, attach_permits
+from tests.support.elections import ELECTION_ID
 
 ALL_POSITIONS = tuple(range(1, 13))
 SIGNERS = range(1, 9)
@@ -87,7 +88,7 @@ def test_mac_does_not_count_for_a_member_with_a_copied_exchange_key(connect_vote
     voters = connect_voters(range(12))
     ledger, hello = voters[7].ledger, voters[7].traffic[-1]
     header = replace(hello.join.header, exchange_key=voters[6].join.header.exchange_key)
-    voter_key = ledger.election.credentials[7].derive_signing_key()
+    voter_key = ledger.election.credentials[7].derive_signing_key(ELECTION_ID)
     join = replace(hello.join, header=sign_header(ledger.manifest, header, voter_key))
     voters[7].traffic.append(replace(hello, join=join))
     cluster = ScriptedCluster(voters)

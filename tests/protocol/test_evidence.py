@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ruvera.crypto.elgamal import encode_ciphertexts, seal
 from ruvera.crypto.group import BASE
 from ruvera.crypto.proofs import prove_sealed
-from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -22,6 +22,7 @@ from ruvera.protocol.evidence import (
     verify_evidence,
 )
 from ruvera.serialization import encode
+from tests.support.amendments import sign_next_amendment
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
@@ -29,7 +30,7 @@ from tests.support.clusters import (
     start_exposed_voters,
     start_voters,
 )
-from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.version_1_proofs import prove_version_1_ballot, prove_version_1_sealed
 
@@ -170,7 +171,7 @@ def test_only_an_older_election_accepts_version_1_proofs(monkeypatch, prover_nam
 
 def test_voter_with_a_revoked_code_may_be_in_the_roster_but_not_in_the_set(cluster):
     manifest, electorate = cluster.ledger.manifest, cluster.ledger.election.electorate
-    revocation = sign_amendment(manifest, OFFICER_KEY, 1, AmendmentKind.REVOKE, voter_index=1)
+    revocation = sign_next_amendment(AmendmentLog(manifest), AmendmentKind.REVOKE, voter_index=1)
     electorate.amendments.append(revocation)
     verify_first_draft(cluster, [1, *range(3, 13)], electorate)
     with pytest.raises(VerificationError, match="voter 1 joined with a code that was withdrawn"):

@@ -9,6 +9,7 @@ from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendme
 from ruvera.server.responses import ApiError
 from ruvera.server.state_reader import StateReader
 from tests.server.support import TIMEOUT_S, VOTER_COUNT
+from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY
 
 
@@ -19,8 +20,8 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
 
     await deployment.open_election()
     manifest = deployment.manifest
-    amendment = sign_amendment(
-        manifest, OFFICER_KEY, 1, AmendmentKind.ADD, voter_index=VOTER_COUNT, public_key=bytes(32)
+    amendment = sign_next_amendment(
+        AmendmentLog(manifest), AmendmentKind.ADD, voter_index=VOTER_COUNT, public_key=bytes(32)
     )
     submission = AmendmentSubmission(AmendmentLog(manifest), lambda _: amendment)
     assert await submission.wait_for_commit(TIMEOUT_S, print) == amendment

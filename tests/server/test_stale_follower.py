@@ -14,10 +14,11 @@ from ruvera.client.voter import VoterClient
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Append
-from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.receipt import verify_receipt
 from ruvera.server.loop_runtime import LoopRuntime
 from tests.server.support import TIMEOUT_S, wait_until
+from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY
 
 BALLOT_COUNT = 24
@@ -54,10 +55,8 @@ async def withhold_commits(deployment, monkeypatch, follower):
 async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypatch):
     manifest, log = deployment.manifest, AmendmentLog(deployment.manifest)
 
-    def sign_change(sequence, kind, public_key=b""):
-        return sign_amendment(
-            manifest, OFFICER_KEY, sequence, kind, voter_index=AMENDED_VOTER, public_key=public_key
-        )
+    def sign_change(kind, public_key=b""):
+        return sign_next_amendment(log, kind, voter_index=AMENDED_VOTER, public_key=public_key)
 
     async def commit_amendment(amendment):
         await AmendmentSubmission(log, lambda _: amendment).wait_for_commit(TIMEOUT_S, print)
@@ -73,11 +72,12 @@ async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypat
     await deployment.open_election()
     leader = (await fetch_status(0))["leader_index"]
     follower, gateway = [index for index in (1, 2, 3) if index != leader][:2]
-    await commit_amendment(sign_change(1, AmendmentKind.REVOKE))
+    await commit_amendment(sign_change(AmendmentKind.REVOKE))
     await deployment.wait_for_status(f"/v1/roll/{AMENDED_VOTER}", follower, 404)
     await withhold_commits(deployment, monkeypatch, follower)
 
-    await commit_amendment(sign_change(2, AmendmentKind.REISSUE, OFFICER_KEY.public_key))
+    revocation = msgspec.json.encode(sign_change(AmendmentKind.REVOKE))
+    await commit_amendment(sign_change(AmendmentKind.REISSUE, OFFICER_KEY.public_key))
     clients = [
         VoterClient(manifest, None, item, MemoryStateStore(), region=gateway, rng=Random(index))
         for index, item in enumerate(deployment.election.credentials[:BALLOT_COUNT])
@@ -94,7 +94,6 @@ async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypat
     assert (await fetch_status(follower))["has_quorum"]
     names = ("receipts/0", f"roll/{AMENDED_VOTER}", "roll/0", "voted", "amendments", "recovery")
     names += (f"evidence/{verify_receipt(manifest, results[0].receipt).cluster_id.hex()}",)
-    revocation = msgspec.json.encode(sign_change(2, AmendmentKind.REVOKE))
     status_codes = await asyncio.gather(
         *(fetch_status_code(f"/v1/{name}") for name in (*names, "result", "record")),
         fetch_status_code("/v1/amendments", revocation),

@@ -4,19 +4,19 @@ from random import Random
 
 import pytest
 
-from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import encode_entry
 from ruvera.protocol.outcome import Outcome
 from tests.simulation.election import SimulatedElection
-from tests.support.elections import OFFICER_KEY
+from tests.support.amendments import sign_next_amendment
+from tests.support.elections import ELECTION_ID
 
-NEW_PUBLIC_KEY = generate_credential(0, Random(0)).derive_signing_key().public_key
+NEW_PUBLIC_KEY = generate_credential(0, Random(0)).derive_signing_key(ELECTION_ID).public_key
 
 
 def submit_amendment(election, kind, **fields):
-    sequence = election.get_state().amendments.next_sequence
-    amendment = sign_amendment(election.manifest, OFFICER_KEY, sequence, kind, **fields)
+    amendment = sign_next_amendment(election.get_state().amendments, kind, **fields)
     election.world.list_programs()[0].context.replica.submit(encode_entry(amendment))
 
 

@@ -9,6 +9,7 @@ from ruvera.protocol.join import sign_header
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import record_messages
+from tests.support.elections import ELECTION_ID
 
 MALICIOUS_SERVER = 3
 VOTER = 1023
@@ -24,7 +25,7 @@ def election():
 
 def create_ticket(election, header_fields, ballot_fields):
     join, manifest = election.create_hello(VOTER).join, election.manifest
-    voter_key = election.configuration.credentials[VOTER].derive_signing_key()
+    voter_key = election.configuration.credentials[VOTER].derive_signing_key(ELECTION_ID)
     ballot = replace(join.ballot, **ballot_fields)
     header = replace(join.header, ballot_digest=compute_ballot_digest(manifest, ballot))
     header = sign_header(manifest, replace(header, **header_fields), voter_key)

@@ -18,6 +18,7 @@ from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_amendment_scenarios import submit_amendment
 from tests.simulation.test_gateway_scenarios import select_follower
+from tests.support.elections import ELECTION_ID
 
 
 def list_refusals(device):
@@ -132,7 +133,7 @@ def test_lagging_gateway_does_not_refuse_a_code_that_was_just_granted(
     election, first_frame, is_healed
 ):
     host, world = select_follower(election), election.world
-    signing_key = generate_credential(0, election.rng).derive_signing_key()
+    signing_key = generate_credential(0, election.rng).derive_signing_key(ELECTION_ID)
     hello = election.create_hello(0)
     header = sign_header(election.manifest, hello.join.header, signing_key)
     world.isolate_servers([host.index])

@@ -13,6 +13,7 @@ from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries
+from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import create_resumption
 
 pytestmark = pytest.mark.usefixtures("proved_ballot_count")
@@ -52,7 +53,7 @@ def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(electio
 def test_code_whose_grant_may_be_dropped_is_not_refused_before_the_officer_resumes(
     election, first_frame
 ):
-    signing_key = generate_credential(0, election.rng).derive_signing_key()
+    signing_key = generate_credential(0, election.rng).derive_signing_key(ELECTION_ID)
     hello = election.create_hello(0)
     header = sign_header(election.manifest, hello.join.header, signing_key)
     frame = {

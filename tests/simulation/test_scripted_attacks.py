@@ -24,6 +24,7 @@ from tests.simulation.operators import Operators
 from tests.simulation.test_amendment_scenarios import submit_amendment
 from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
 from tests.simulation.violations import ViolationError
+from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import corrupt_key_share
 from tests.support.malicious_branches import MALFORMED_VERDICT
 
@@ -231,7 +232,11 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
         election.world.run_for(10)
 
         voter_index = opening.voter_indexes[0]
-        key = generate_credential(voter_index, election.rng).derive_signing_key().public_key
+        key = (
+            generate_credential(voter_index, election.rng)
+            .derive_signing_key(ELECTION_ID)
+            .public_key
+        )
         submit_amendment(election, AmendmentKind.REISSUE, voter_index=voter_index, public_key=key)
         for payload in (entries.encode_entry(opening), subtotal):
             election.world.run_for(1)

@@ -1,14 +1,20 @@
-"""Appends the officer's amendments to a test ledger."""
+"""Signs the officer's amendments for a test ledger."""
 
-from ruvera.election.amendments import AmendmentKind, sign_amendment
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, sign_amendment
 from tests.support.elections import OFFICER_KEY
-from tests.support.ledgers import LedgerBuilder
 
 
-def append_amendment(ledger: LedgerBuilder, kind: str, **fields) -> str | None:
-    """Append the next amendment, and return its rejection."""
-    sequence = ledger.state.amendments.next_sequence
-    amendment = sign_amendment(
-        ledger.manifest, OFFICER_KEY, sequence, AmendmentKind(kind), **fields
-    )
-    return ledger.append_entry(amendment).rejection
+def sign_next_amendment(log: AmendmentLog, kind: str, **fields) -> Amended:
+    """Return the amendment that follows `log`. By default each voter index is another member."""
+    if kind != AmendmentKind.EXTEND:
+        member_tag = fields.setdefault("member_tag", fields.get("voter_index", 0).to_bytes(16))
+        latest = log.get_latest(member_tag)
+        fields.setdefault("previous_nonce", latest.nonce if latest else b"")
+        fields.setdefault("nonce", log.next_sequence.to_bytes(16))
+    sequence = log.next_sequence
+    return sign_amendment(log.manifest, OFFICER_KEY, sequence, AmendmentKind(kind), **fields)
+
+
+def append_amendment(ledger, kind: str, **fields) -> str | None:
+    """Append the next amendment to the LedgerBuilder `ledger`, and return its rejection."""
+    return ledger.append_amendment(kind, **fields).rejection

@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from ruvera.election.amendments import Amended, AmendmentKind, sign_amendment
+from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.checkpoint import ServerSignature, pack_signatures
 from ruvera.election.cluster import DissolveProof
 from ruvera.election.credentials import Credential, generate_credential
@@ -21,7 +21,8 @@ from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
-from tests.support.elections import OFFICER_KEY, create_test_election
+from tests.support.amendments import sign_next_amendment
+from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import commit_subtotal
 
@@ -134,8 +135,7 @@ def create_welcome(ledger: LedgerBuilder, voter_index: int = 0, **changes) -> fr
 
 
 def append_amendment(ledger: LedgerBuilder, kind: AmendmentKind, **fields) -> Amended:
-    sequence = ledger.state.amendments.next_sequence
-    amendment = sign_amendment(ledger.manifest, OFFICER_KEY, sequence, kind, **fields)
+    amendment = sign_next_amendment(ledger.state.amendments, kind, **fields)
     assert ledger.append_entry(amendment).is_accepted
     return amendment
 
@@ -143,7 +143,7 @@ def append_amendment(ledger: LedgerBuilder, kind: AmendmentKind, **fields) -> Am
 def grant_code(voter: LocalVoter, kind: AmendmentKind) -> Amended:
     """Give `voter` a new code by the amendment `kind`."""
     voter.credential = generate_credential(voter.voter_index, voter.ledger.rng)
-    public_key = voter.credential.derive_signing_key().public_key
+    public_key = voter.credential.derive_signing_key(ELECTION_ID).public_key
     return append_amendment(
         voter.ledger, kind, voter_index=voter.voter_index, public_key=public_key
     )

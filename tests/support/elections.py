@@ -15,8 +15,9 @@ from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity, generate_identity
 from ruvera.election.manifest import DEFAULT_GRACE_S, MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.question import Question
-from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
+from ruvera.election.roll import ROLL_FILE, Roll, build_roll
 
+ELECTION_ID = Random("election-id").randbytes(16)
 HOST = "127.0.0.1"
 OFFICER_KEY = SigningKey(Random("officer").randbytes(32))
 REGION_NAMES = ("north", "east", "south", "west")
@@ -67,7 +68,7 @@ def create_test_election(
         generate_identity(f"server-{index}", HOST, rng) for index in range(server_count)
     )
     credentials = tuple(generate_credential(index, rng) for index in range(voter_count))
-    roll = Roll.from_public_keys(derive_public_keys(credentials))
+    roll = build_roll(credentials, ELECTION_ID)
     servers = tuple(
         identity.public.build_server_info(
             f"server-{index}", index % len(REGION_NAMES), HOST, *(ports[index] if ports else (0, 0))
@@ -80,6 +81,7 @@ def create_test_election(
         rules=rules or Rules(),
     )
     manifest = Manifest(
+        election_id=ELECTION_ID,
         questions=tuple(questions) or (question,),
         opens_at_s=opens_at_s,
         closes_at_s=closes_at_s,

@@ -12,7 +12,7 @@ from ruvera.crypto.group import SCALAR_SIZE, Point, generate_scalar
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.crypto.signing import SigningKey
 from ruvera.election import cluster, entries
-from ruvera.election.amendments import AmendmentKind, sign_amendment, sign_resumption
+from ruvera.election.amendments import AmendmentKind, sign_resumption
 from ruvera.election.checkpoint import (
     Checkpoint,
     ProvenEntry,
@@ -32,6 +32,7 @@ from ruvera.election.limits import (
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
+from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY, TestElection
 
 
@@ -273,10 +274,7 @@ class LedgerBuilder:
         return self.append_entry(add_signature(self.election, entry, server_index))
 
     def append_amendment(self, kind: AmendmentKind, **fields: object) -> Verdict:
-        sequence = self.state.amendments.next_sequence
-        return self.append_entry(
-            sign_amendment(self.manifest, OFFICER_KEY, sequence, kind, **fields)
-        )
+        return self.append_entry(sign_next_amendment(self.state.amendments, kind, **fields))
 
     def append_recovery(self, server_indexes: Iterable[int], nonce: bytes = b"") -> Verdict:
         digest = entries.compute_recovery_digest(self.manifest.digest, 1, self.state.size)

@@ -25,6 +25,7 @@ from ruvera.protocol.frames import JoinHeader, SealedBallot
 from ruvera.protocol.join import seal_ballot, sign_header
 from ruvera.protocol.roster import Cluster, derive_cluster
 from ruvera.serialization import encode
+from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import LedgerBuilder
 
 
@@ -123,7 +124,7 @@ def _create_member(
         ballot_digest=digests.compute_ballot_digest(manifest, ballot),
         signature=bytes(64),
     )
-    header = sign_header(manifest, header, credential.derive_signing_key())
+    header = sign_header(manifest, header, credential.derive_signing_key(ELECTION_ID))
     return _Member(signing_key, header, ballot, remainders)
 
 

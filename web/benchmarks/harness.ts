@@ -22,7 +22,7 @@ export async function openBallot(
     manifest,
     await verifyElectionKey(manifest, JsonProvenEntry.parse(opening)),
   );
-  device = new Device(manifest, await parseCode(code), election);
+  device = new Device(manifest, await parseCode(code, manifest.electionId), election);
 }
 
 export async function precomputeCoefficients(): Promise<void> {

@@ -3,17 +3,23 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from random import SystemRandom
+from secrets import token_bytes
 
 from msgspec.structs import replace
 
 from ruvera.admin import new_member
 from ruvera.admin.amendment_session import AmendmentSession, name_commit_on_failure
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
-from ruvera.admin.import_options import get_options_path
 from ruvera.admin.member import Member
-from ruvera.admin.officer_key import derive_added_credential, derive_legacy_credential
+from ruvera.admin.officer_key import compute_member_tag, derive_added_credential
 from ruvera.client.amendments import AmendmentRejectedError
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.amendments import (
+    NONCE_SIZE,
+    Amended,
+    AmendmentKind,
+    AmendmentLog,
+    sign_amendment,
+)
 from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.files import lock_path
 from ruvera.errors import InputError
@@ -34,8 +40,8 @@ class Amender:
         """Commit an amendment of the kind REVOKE or REMOVE."""
 
         def sign_withdrawal(log: AmendmentLog) -> Amended:
-            _, voter_index = self._find_member(log, member_id)
-            return self._session.sign_amendment(log.next_sequence, kind, voter_index=voter_index)
+            row, voter_index = self._find_member(log, member_id)
+            return self._sign_change(log, kind, row.member, voter_index)
 
         with self._open_step():
             return self._commit_amendment(sign_withdrawal)
@@ -48,7 +54,7 @@ class Amender:
             member = row.member if email is None else replace(row.member, email=email)
             credential = generate_credential(voter_index, SystemRandom())
             self._stage_row(member, row.other_cells, credential)
-            return self._sign_grant(log, AmendmentKind.REISSUE, credential)
+            return self._sign_change(log, AmendmentKind.REISSUE, member, voter_index, credential)
 
         with self._open_step():
             return self._commit_amendment(sign_reissue), self._codes.find_members([member_id])[0]
@@ -57,7 +63,7 @@ class Amender:
         self, member: Member, other_cells: Sequence[str], *, allows_similar: bool = False
     ) -> tuple[Amended, CodeRow]:
         """Add `member` unless the ledger already has it, and return the amendment and the row."""
-        codes = self._codes
+        codes, key = self._codes, self._session.officer_key
 
         def sign_addition(log: AmendmentLog) -> Amended:
             if staged_row and staged_row.member == member and staged_row.is_granted(log):
@@ -65,22 +71,21 @@ class Amender:
                 if history[-1].kind is AmendmentKind.ADD:
                     return history[-1]
             # Another computer or an interrupted command may have added the member without a row.
-            credential = self._recognize_addition(log, member.member_id)
+            addition = self._find_addition(log, member)
             checked_member = new_member.check_new_member(
-                codes, log, member, other_cells, allows_similar=allows_similar or bool(credential)
+                codes, log, member, other_cells, allows_similar=allows_similar or bool(addition)
             )
-            if credential:
+            if addition:
+                credential = derive_added_credential(key, addition.voter_index, addition.nonce)
                 self._stage_row(checked_member, other_cells, credential)
-                return log.get_history(credential.voter_index)[-1]
+                return log.get_history(addition.voter_index)[-1]
             if not allows_similar:
                 new_member.check_no_unknown_additions(codes, log)
                 new_member.check_no_unknown_addresses(codes, log, member, other_cells)
-            credential = self._create_first_credential(log, member.member_id)
-            addition = self._sign_grant(log, AmendmentKind.ADD, credential)
-            if (former_index := self._find_former_index(log, member.member_id)) is not None:
-                self._session.record_former_index(addition.public_key, former_index)
+            voter_index, nonce = log.index_count, token_bytes(NONCE_SIZE)
+            credential = derive_added_credential(key, voter_index, nonce)
             self._stage_row(checked_member, other_cells, credential)
-            return addition
+            return self._sign_change(log, AmendmentKind.ADD, member, voter_index, credential, nonce)
 
         with self._open_step():
             staged_row = codes.read_staged_row()
@@ -126,13 +131,12 @@ class Amender:
     def _find_member(self, log: AmendmentLog, member_id: str) -> tuple[CodeRow, int]:
         """Return the latest row, and the voter index that `log` shows to be the member's."""
         [row] = self._codes.find_members([member_id])
-        voter_index = row.find_voter_index(log)
+        latest = log.get_latest(self._compute_tag(row.member))
+        voter_index = latest.voter_index if latest else row.find_voter_index(log)
         if voter_index is not None and log.is_member(voter_index):
             # The code's checksum covers the voter index.
-            row.derive_public_key()
+            row.derive_public_key(log.manifest)
             return row, voter_index
-        if credential := self._recognize_addition(log, row.member.member_id):
-            return row, credential.voter_index
         cause = "the member was removed"
         if voter_index is None:
             cause = "this election's ledger lacks the member's addition; see `ruvera amend add`"
@@ -146,79 +150,42 @@ class Amender:
             )
         raise AmendmentRejectedError(cause)
 
-    def _recognize_addition(self, log: AmendmentLog, member_id: str) -> Credential | None:
-        """Return the first credential of the member, if it was added and has no row for that."""
-        voter_indexes = new_member.list_unknown_additions(self._codes, log)
-        credential = self._search_additions(log, member_id, voter_indexes)
-        if (
-            credential is None
-            and self._codes.identity_rule.case_sensitive_ids is None
-            and self._search_additions(log, member_id.casefold(), voter_indexes)
-        ):
-            raise InputError(
-                f"another copy of the files has added {member_id!r}, possibly in another case. "
-                f"Copy its {get_options_path(self._codes.path).name} here, or first repeat that "
-                f"addition here with the ID {member_id.casefold()!r}"
-            )
-        return credential
+    def _find_addition(self, log: AmendmentLog, member: Member) -> Amended | None:
+        """Return the addition by which `member` is a member."""
+        latest = log.get_latest(self._compute_tag(member))
+        if latest is None or latest.kind is AmendmentKind.REMOVE:
+            return None
+        first = log.get_history(latest.voter_index)[0]
+        return first if first.kind is AmendmentKind.ADD else None
 
-    def _find_former_index(self, log: AmendmentLog, member_id: str) -> int | None:
-        """Return the last voter index of a removed member."""
-        added_indexes = reversed(range(log.manifest.roll_size, log.index_count))
-        removed_indexes = [index for index in added_indexes if not log.is_member(index)]
-        credential = self._search_additions(log, member_id, removed_indexes)
-        indexes = [row.find_voter_index(log) for row in self._codes.find_near_matches(member_id)]
-        indexes.append(credential.voter_index if credential else None)
-        return max(
-            (item for item in indexes if item is not None and not log.is_member(item)), default=None
-        )
-
-    def _search_additions(
-        self, log: AmendmentLog, member_id: str, voter_indexes: Sequence[int]
-    ) -> Credential | None:
+    def _compute_tag(self, member: Member) -> bytes:
         session = self._session
-        recovery_ids = [b"", *session.document.recovery_ids]
-        for voter_index in voter_indexes:
-            addition = log.get_history(voter_index)[0]
-            for spelling in {member_id, self._codes.identity_rule.fold_id(member_id)}:
-                arguments = (log.manifest, session.officer_key, spelling)
-                for credential in (
-                    derive_legacy_credential(*arguments, addition.sequence, voter_index),
-                    *(
-                        derive_added_credential(*arguments, voter_index, item)
-                        for item in recovery_ids
-                    ),
-                ):
-                    if credential.derive_signing_key().public_key == addition.public_key:
-                        return credential
-        return None
-
-    def _create_first_credential(self, log: AmendmentLog, member_id: str) -> Credential:
-        document, recoveries = self._session.document, self._session.recovery.recoveries
-        credential = derive_added_credential(
-            log.manifest,
-            self._session.officer_key,
-            self._codes.identity_rule.fold_id(member_id),
-            log.index_count,
-            recoveries[-1].recovery_id if recoveries else b"",
-        )
-        # Restored snapshots can drop an addition without leaving a recovery in the ledger.
-        lost_keys = {item.public_key for item in (*document.dropped, *document.superseded)}
-        if credential.derive_signing_key().public_key in lost_keys:
-            return generate_credential(log.index_count, SystemRandom())
-        return credential
+        return compute_member_tag(session.log.manifest, session.officer_key, member.member_id)
 
     def _stage_row(
         self, member: Member, other_cells: Sequence[str], credential: Credential
     ) -> None:
         self._codes.stage_row(build_row(member, other_cells, credential, self._codes.page_url))
 
-    def _sign_grant(
-        self, log: AmendmentLog, kind: AmendmentKind, credential: Credential
+    def _sign_change(
+        self,
+        log: AmendmentLog,
+        kind: AmendmentKind,
+        member: Member,
+        voter_index: int,
+        credential: Credential | None = None,
+        nonce: bytes | None = None,
     ) -> Amended:
-        return self._session.sign_amendment(
+        member_tag, election_id = self._compute_tag(member), log.manifest.election_id
+        latest = log.get_latest(member_tag)
+        return sign_amendment(
+            log.manifest,
+            self._session.officer_key,
             log.next_sequence,
             kind,
-            voter_index=credential.voter_index,
-            public_key=credential.derive_signing_key().public_key,
+            voter_index=voter_index,
+            public_key=credential.derive_signing_key(election_id).public_key if credential else b"",
+            member_tag=member_tag,
+            nonce=nonce or token_bytes(NONCE_SIZE),
+            previous_nonce=latest.nonce if latest else b"",
         )

@@ -6,7 +6,6 @@ from pathlib import Path
 from secrets import token_hex
 
 import msgspec
-from msgspec.structs import replace
 
 from ruvera.admin.staged_file import PENDING_SUFFIX, StagedFile
 from ruvera.api.officer_responses import PastRecovery
@@ -16,37 +15,40 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
-AMENDMENT_HISTORY_VERSION = 2
-# An amendment takes about 300 bytes.
+AMENDMENT_HISTORY_VERSION = 3
+# An amendment takes about 400 bytes.
 _MAX_HISTORY_BYTES = 2**30
 
 
 class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The amendments and the recoveries that one computer has seen.
 
-    The ledger has `amendments`, or they are being restored. It lacks the `dropped` ones, which
-    only another recovery may restore, and the `superseded` ones, which are never restored.
-    `former_indexes` has, by the key of an addition, the voter index that its member had before.
-    A history `is_new` until a command has read the ledger while no recovery awaits the officer.
+    The ledger has `amendments`, or they are being restored. It has rejected the restoration of the
+    `lost` ones. A history `is_new` until a command reads the ledger while no recovery awaits.
     """
 
     version: int = AMENDMENT_HISTORY_VERSION
+    election_id: bytes = b""
     amendments: list[Amended] = []
-    dropped: list[Amended] = []
-    superseded: list[Amended] = []
+    lost: list[Amended] = []
     recovery_ids: list[Bytes32] = []
-    former_indexes: dict[bytes, int] = {}
-    roll_root: bytes = b""
     is_new: bool = False
 
-    def count_survivors(self, recoveries: Sequence[PastRecovery]) -> int | None:
-        """Return how many amendments outlasted the new ones of `recoveries`, if any is new."""
-        unseen = (item for item in recoveries if item.recovery_id not in self.recovery_ids)
-        return min((item.amendment_count for item in unseen), default=None)
+    def may_have_been_dropped(self, recoveries: Sequence[PastRecovery]) -> bool:
+        """Return whether to restore the last amendment, whose command was interrupted.
+
+        It may have committed before a recovery. A grant is exempt, since nobody has its code.
+        """
+        return any(
+            item.recovery_id not in self.recovery_ids and item.amendment_count < amendment.sequence
+            for amendment in self.amendments[-1:]
+            if not amendment.public_key
+            for item in recoveries
+        )
 
     def encode_json(self) -> bytes:
-        """Return the content of the file, in the current version."""
-        return files.encode_json_document(replace(self, version=AMENDMENT_HISTORY_VERSION))
+        """Return the content of the file."""
+        return files.encode_json_document(self)
 
 
 class AmendmentHistory(StagedFile):
@@ -68,7 +70,7 @@ class AmendmentHistory(StagedFile):
         """Return a file of its own for an extension, which is staged without the lock."""
         return StagedFile(self.path.with_stem(f"{self.path.stem}-{token_hex(4)}"))
 
-    def read_extension_files(self) -> Iterator[tuple[Path, HistoryDocument]]:
+    def _read_extension_files(self) -> Iterator[tuple[Path, HistoryDocument]]:
         """Yield the path and the content of each staged extension."""
         for path in sorted(self.path.parent.glob(f"{self.path.stem}-*{PENDING_SUFFIX}")):
             with suppress(FileNotFoundError):
@@ -76,13 +78,15 @@ class AmendmentHistory(StagedFile):
 
     def delete_extension_files(self, amendment_count: int) -> None:
         """Delete the staged extensions that the first `amendment_count` amendments have decided."""
-        for path, document in self.read_extension_files():
+        for path, document in self._read_extension_files():
             if all(item.sequence <= amendment_count for item in document.amendments):
                 path.unlink(missing_ok=True)
 
-    def read_pending_document(self) -> HistoryDocument | None:
-        """Return what an interrupted command has staged. Its amendment is the last."""
-        return _read_document(self.pending_path) if self.pending_path.exists() else None
+    def read_pending_documents(self) -> Iterator[tuple[Path, HistoryDocument]]:
+        """Yield each file that an interrupted command has staged. Its amendment is the last."""
+        if self.pending_path.exists():
+            yield self.pending_path, _read_document(self.pending_path)
+        yield from self._read_extension_files()
 
 
 def check_roll_is_unamended(directory: Path, manifest: Manifest) -> None:
@@ -91,16 +95,18 @@ def check_roll_is_unamended(directory: Path, manifest: Manifest) -> None:
     for path in sorted(directory.glob(f"amendments-{'[0-9a-f]' * 16}.*")):
         if path.stem == own_stem or path.suffix not in (".json", PENDING_SUFFIX):
             continue
+        data = files.read_bounded_file(path, "amendment history", _MAX_HISTORY_BYTES)
+        # An earlier release's history belongs to a roll that this release cannot use.
+        if files.decode_document_version(data, AMENDMENT_HISTORY_VERSION, str(path)) < 3:
+            continue
         document = _read_document(path)
-        # A history of version 1 names no roll.
-        if document.roll_root in (manifest.roll_root, b"") and any(
+        if document.election_id == manifest.election_id and any(
             item.kind is not AmendmentKind.EXTEND for item in document.amendments
         ):
             raise InputError(
-                f"{path} shows that another election has amended this roll, so its replaced and "
-                "revoked codes would work again, and its new codes would not. Import the member "
-                "list again, into a new election directory and a new codes file"
-                + ("" if document.roll_root else ". If you have done so, move that file elsewhere")
+                f"{path} shows that this roll was amended under another manifest, so its replaced "
+                "and revoked codes would work again, and its new codes would not. Import the "
+                "member list again, into a new election directory and a new codes file"
             )
 
 

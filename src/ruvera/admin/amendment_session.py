@@ -3,18 +3,21 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import partial
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from ruvera.admin.amendment_history import AmendmentHistory, HistoryDocument
-from ruvera.admin.restoration import HistoryComparison, compare_history, may_have_been_dropped
 from ruvera.admin.staged_file import StagedFile
 from ruvera.api.officer_responses import AwaitedRecovery
-from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError, AmendmentSubmission
+from ruvera.client.amendments import (
+    FINAL_REJECTIONS,
+    RETRY_DELAY_S,
+    AmendmentRejectedError,
+    AmendmentSubmission,
+)
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments
 from ruvera.client.resumption import fetch_awaited_recovery, submit_resumption
@@ -23,15 +26,14 @@ from ruvera.election.amendments import (
     Amended,
     AmendmentKind,
     AmendmentLog,
+    resign_amendment,
     sign_amendment,
     sign_resumption,
+    verify_amendment,
 )
 from ruvera.election.files import lock_path
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError, VerificationError
-
-SUPERSEDED_CAUSE = "the ledger may have a later amendment or addition of this member"
-DROPPED_CAUSE = "no recovery awaits the officer, and the ledger has changed since"
 
 
 class AmendmentObserver(Protocol):
@@ -71,8 +73,7 @@ class AmendmentSession:
         self.log = AmendmentLog(manifest)
         self.recovery = AwaitedRecovery()
         self.document = HistoryDocument()
-        self.lost_amendments: set[Amended] = set()
-        self.sign_amendment = partial(sign_amendment, manifest, officer_key)
+        self.lost_count = 0
         self._manifest = manifest
         self._timeout_s = timeout_s
         self._observer = observer
@@ -89,7 +90,6 @@ class AmendmentSession:
         """Hold the lock, after which the history and the ledger get what the other one has."""
         with lock_path(self.history.pending_path.parent, on_contention or self.report_contention):
             asyncio.run(self._read_ledger_with_retries())
-            self._update_history()
             self._restore_amendments()
             yield
 
@@ -100,11 +100,10 @@ class AmendmentSession:
         def sign_and_stage(log: AmendmentLog) -> Amended:
             nonlocal staged_amendment
             # This also discards a staged amendment whose sequence number another one has taken.
-            self._store_document(self._compare_without_restoring(log))
+            self._store_document(self._build_document())
             amendment = sign(log)
             if amendment.sequence == log.next_sequence:
-                next_log = AmendmentLog(self._manifest, [*log.entries, amendment])
-                self.history.stage_content(self._compare_without_restoring(next_log).encode_json())
+                self.history.stage_content(self._build_document([amendment]).encode_json())
                 staged_amendment = amendment
             return amendment
 
@@ -114,11 +113,6 @@ class AmendmentSession:
                 self.history.publish_content()
                 self.history.delete_extension_files(len(self.log.entries))
         return amendment
-
-    def record_former_index(self, public_key: bytes, voter_index: int) -> None:
-        """Store that the member who is about to be added with `public_key` had `voter_index`."""
-        former_indexes = self.document.former_indexes | {public_key: voter_index}
-        self._store_document(replace(self.document, former_indexes=former_indexes))
 
     def extend_voting(self, closes_at_s: int) -> Amended:
         """Move the closing time to the later Unix time `closes_at_s`, trying until then.
@@ -133,8 +127,8 @@ class AmendmentSession:
         def sign_and_stage(log: AmendmentLog) -> Amended:
             if log.latest_extension is not None and log.closes_at_s == closes_at_s:
                 return log.latest_extension
-            kind = AmendmentKind.EXTEND
-            amendment = self.sign_amendment(log.next_sequence, kind, closes_at_s=closes_at_s)
+            arguments = (log.manifest, self.officer_key, log.next_sequence, AmendmentKind.EXTEND)
+            amendment = sign_amendment(*arguments, closes_at_s=closes_at_s)
             recovery_ids = [item.recovery_id for item in self.recovery.recoveries]
             document = HistoryDocument(amendments=[amendment], recovery_ids=recovery_ids)
             extension_files[amendment.sequence].stage_content(document.encode_json())
@@ -193,80 +187,68 @@ class AmendmentSession:
             self.log = AmendmentLog(self._manifest)
         self.recovery = recovery
 
-    def _update_history(self) -> None:
+    def _restore_amendments(self) -> None:
+        """Commit the stored amendments that the ledger lacks. Their codes stay the same."""
         history, recoveries = self.history, self.recovery.recoveries
-        self.document = document = history.read_document()
-        pending = history.read_pending_document()
-        if pending is not None and may_have_been_dropped(pending, recoveries):
-            document = pending
-        adopted_paths = []
-        for path, extension in history.read_extension_files():
-            if may_have_been_dropped(extension, recoveries):
-                document = replace(document, amendments=document.amendments + extension.amendments)
+        self.document = history.read_document()
+        stored, adopted_paths = list(self.document.amendments), []
+        for path, document in history.read_pending_documents():
+            if document.may_have_been_dropped(recoveries):
+                stored.append(document.amendments[-1])
                 adopted_paths.append(path)
+        missing = [item for item in dict.fromkeys(stored) if not _find_commit(self.log, item)]
         try:
-            self._store_document(compare_history(document, self.log, self.recovery))
+            for amendment in missing:
+                verify_amendment(self._manifest, amendment)
         except VerificationError as error:
             raise InputError(f"{history.path} was changed: {error}") from error
+        self._store_document(self._build_document(missing))
         for path in adopted_paths:
             path.unlink(missing_ok=True)
         history.delete_extension_files(len(self.log.entries))
+        lost = [item for item in missing if not self._restore_amendment(item)]
+        self.lost_count += len(lost)
+        document = self._build_document()
+        self._store_document(replace(document, lost=document.lost + lost))
 
-    def _store_document(self, document: HistoryDocument) -> None:
-        for amendment in document.superseded[len(self.document.superseded) :]:
-            self._report_loss(amendment, SUPERSEDED_CAUSE)
-        for amendment in document.dropped:
-            self._report_loss(amendment, DROPPED_CAUSE)
-        if document != self.document:
-            self.history.write_document(document)
-            self.document = document
+    def _restore_amendment(self, stored: Amended) -> bool:
+        """Commit `stored` again, and return whether the ledger has accepted it."""
 
-    def _report_loss(self, amendment: Amended, cause: str) -> None:
-        if amendment not in self.lost_amendments:
-            self.lost_amendments.add(amendment)
-            self._observer.report_loss(amendment, cause)
-
-    def _restore_amendments(self) -> None:
-        """Commit the stored amendments that follow those of the ledger. Codes stay the same."""
-        stored = self.document.amendments
-        if not (positions := range(len(self.log.entries), len(stored))):
-            return
-        comparison = HistoryComparison(stored)
-        for position in positions:
-            try:
-                self._restore_amendment(comparison, position, stored[position])
-            except AmendmentRejectedError as error:
-                self._report_loss(stored[position], str(error))
-        self._store_document(self._compare_without_restoring(self.log))
-
-    def _restore_amendment(
-        self, comparison: HistoryComparison, position: int, stored: Amended
-    ) -> None:
         def sign_change(log: AmendmentLog) -> Amended:
-            if amendment := comparison.find_commit(log, position):
+            if amendment := _find_commit(log, stored):
                 return amendment
-            if comparison.is_superseded(log, position):
-                raise AmendmentRejectedError(SUPERSEDED_CAUSE)
-            if comparison.lacks_earlier_removal(log, position):
-                raise AmendmentRejectedError("a lost removal may be that of the same person")
-            return self.sign_amendment(
-                log.next_sequence,
-                stored.kind,
-                voter_index=stored.voter_index,
-                public_key=stored.public_key,
-                closes_at_s=stored.closes_at_s,
-            )
+            amendment = resign_amendment(log.manifest, self.officer_key, log.next_sequence, stored)
+            if conflict := log.find_conflict(amendment):
+                raise AmendmentRejectedError(FINAL_REJECTIONS[conflict])
+            return amendment
 
         submission = AmendmentSubmission(self.log, sign_change, self._update_log)
-        amendment = self._wait_for_commit(submission, self._timeout_s)
+        try:
+            amendment = self._wait_for_commit(submission, self._timeout_s)
+        except AmendmentRejectedError as error:
+            self._observer.report_loss(stored, str(error))
+            return False
         # Otherwise it was never missing: the servers' first answers were a moment old.
         if submission.is_accepted:
             self._observer.report_restoration(amendment)
+        return True
 
-    def _compare_without_restoring(self, log: AmendmentLog) -> HistoryDocument:
-        document, count = compare_history(self.document, log, self.recovery), len(log.entries)
-        dropped = document.amendments[count:] + document.dropped
-        return replace(document, amendments=document.amendments[:count], dropped=dropped)
+    def _build_document(self, uncommitted: Sequence[Amended] = ()) -> HistoryDocument:
+        """Return the history that has the ledger's amendments, and then `uncommitted`."""
+        document = self.document
+        recovery_ids = [item.recovery_id for item in self.recovery.recoveries]
+        return HistoryDocument(
+            election_id=self._manifest.election_id,
+            amendments=[*self.log.entries, *uncommitted],
+            lost=[item for item in document.lost if not _find_commit(self.log, item)],
+            recovery_ids=list(dict.fromkeys(document.recovery_ids + recovery_ids)),
+            is_new=document.is_new and self.recovery.digest is not None,
+        )
+
+    def _store_document(self, document: HistoryDocument) -> None:
+        if document != self.document:
+            self.history.write_document(document)
+            self.document = document
 
     def _submit_staged(
         self,
@@ -284,6 +266,14 @@ class AmendmentSession:
 
     def _wait_for_commit(self, submission: AmendmentSubmission, timeout_s: float) -> Amended:
         return asyncio.run(submission.wait_for_commit(timeout_s, self._observer.report_delay))
+
+
+def _find_commit(log: AmendmentLog, stored: Amended) -> Amended | None:
+    """Return the amendment of `log` that has the effect of `stored`."""
+    if stored.kind is AmendmentKind.EXTEND:
+        return log.latest_extension if log.closes_at_s >= stored.closes_at_s else None
+    history = log.get_history(stored.voter_index)
+    return next((item for item in history if item.nonce == stored.nonce), None)
 
 
 @contextmanager

@@ -4,9 +4,9 @@ from collections import Counter
 from datetime import timedelta
 from pathlib import Path
 
-from ruvera.admin.codes import load_member_list_digest
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
+from ruvera.admin.roll_source import load_roll_source
 from ruvera.admin.toml_file import load_toml
 from ruvera.election.browser_urls import list_browser_hosts
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
@@ -48,7 +48,9 @@ def assemble_manifest(
             f"the roll has {format_count(roll.size, 'member')}, but a subtotal needs "
             f"{MIN_SET_SIZE} ballots"
         )
+    source = load_roll_source(election_directory, roll)
     manifest = Manifest(
+        election_id=roll.election_id,
         questions=(election.build_question(roll.size),),
         opens_at_s=int(election.opens_at.timestamp()),
         closes_at_s=int(election.closes_at.timestamp()),
@@ -56,7 +58,8 @@ def assemble_manifest(
         malicious_server_count=election.malicious_server_count,
         roll_size=roll.size,
         roll_root=roll.root,
-        member_list_digest=load_member_list_digest(election_directory, roll),
+        member_list_digest=source.member_list_digest,
+        case_sensitive_ids=source.case_sensitive_ids,
         help_contact=election.help_contact.strip(),
         organization=election.organization.strip(),
         time_zone=election.time_zone_name,

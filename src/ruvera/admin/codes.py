@@ -8,32 +8,20 @@ from pathlib import Path
 from random import Random
 from urllib.parse import urlsplit
 
-import msgspec
-
 from ruvera.admin.codes_file import CodesFile, build_columns, build_row, get_amendments_path
 from ruvera.admin.csv_output import format_rows, write_csv_parts
 from ruvera.admin.import_options import get_options_path, write_import_options
 from ruvera.admin.member import decode_member
 from ruvera.admin.member_list import MemberList
-from ruvera.election import files
+from ruvera.admin.roll_source import ROLL_SOURCE_FILE, RollSource, write_roll_source
 from ruvera.election.credentials import SECRET_SIZE, Credential
 from ruvera.election.files import create_directory
+from ruvera.election.manifest import ELECTION_ID_SIZE
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import KEYS_PER_TASK, ROLL_FILE, Roll, compute_process_count
 from ruvera.errors import InputError
-from ruvera.serialization import Bytes32
 
-ROLL_SOURCE_FILE = "roll-source.json"
-ROLL_SOURCE_VERSION = 1
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
-
-
-class _RollSource(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Passes the digest of the member list from the import to the manifest."""
-
-    version: int
-    roll_root: bytes
-    member_list_digest: Bytes32
 
 
 def check_private_path(path: Path, election_directory: Path) -> None:
@@ -76,8 +64,9 @@ def issue_codes(
     """Write the roll and the codes, or neither. Return the roll and the paths of the codes."""
     create_directory(election_directory)
     create_directory(codes_path.parent)
+    election_id = rng.randbytes(ELECTION_ID_SIZE)
     public_keys = [b""] * len(members)
-    with closing(_generate_lines(members, page_url, rng, public_keys)) as lines:
+    with closing(_generate_lines(members, election_id, page_url, rng, public_keys)) as lines:
         paths = write_csv_parts(codes_path, build_columns(members.other_columns), lines)
     source_path, options_path = election_directory / ROLL_SOURCE_FILE, get_options_path(codes_path)
     with ExitStack() as cleanup:
@@ -86,30 +75,25 @@ def issue_codes(
         options_path.unlink(missing_ok=True)
         first_code = next(CodesFile(codes_path).iterate_rows()).code
         write_import_options(codes_path, first_code, members.case_sensitive_ids, len(members))
-        roll = Roll.from_public_keys(public_keys)
-        source = _RollSource(ROLL_SOURCE_VERSION, roll.root, members.compute_digest())
-        source_path.unlink(missing_ok=True)
-        files.write_new_file(source_path, files.encode_json_document(source))
+        roll = Roll.from_public_keys(public_keys, election_id)
+        source = RollSource(
+            election_id=election_id,
+            member_list_digest=members.compute_digest(),
+            case_sensitive_ids=members.case_sensitive_ids,
+        )
+        write_roll_source(election_directory, source)
         # The roll is written last, so that a roll implies complete and durable codes files.
         roll.write(election_directory / ROLL_FILE)
         cleanup.pop_all()
     return roll, paths
 
 
-def load_member_list_digest(election_directory: Path, roll: Roll) -> bytes | None:
-    """Return the digest of the member list that `roll` came from, if the import recorded it."""
-    path = election_directory / ROLL_SOURCE_FILE
-    if not path.exists():
-        return None
-    data = files.read_bounded_file(path, "roll source")
-    source = files.decode_versioned_json(data, _RollSource, ROLL_SOURCE_VERSION, str(path))
-    if source.roll_root != roll.root:
-        raise InputError(f"{path} and {ROLL_FILE} come from different imports")
-    return source.member_list_digest
-
-
 def _generate_lines(
-    members: MemberList, page_url: str | None, rng: Random, public_keys: list[bytes]
+    members: MemberList,
+    election_id: bytes,
+    page_url: str | None,
+    rng: Random,
+    public_keys: list[bytes],
 ) -> Generator[bytes, None, None]:
     """Yield each member's line in file order, and fill `public_keys` by voter index."""
     # The ledger publishes who voted by voter index, so an index must not reveal the member's row.
@@ -120,7 +104,7 @@ def _generate_lines(
         members.encoded_members, members.encoded_other_cells, voter_indexes, secrets, strict=True
     )
     for lines, keys_by_index in map_in_processes(
-        partial(_issue_batch, page_url),
+        partial(_issue_batch, election_id, page_url),
         split_into_batches(assignments, KEYS_PER_TASK),
         compute_process_count(len(members)),
     ):
@@ -130,7 +114,7 @@ def _generate_lines(
 
 
 def _issue_batch(
-    page_url: str | None, assignments: list[tuple[bytes, bytes, int, bytes]]
+    election_id: bytes, page_url: str | None, assignments: list[tuple[bytes, bytes, int, bytes]]
 ) -> tuple[list[bytes], dict[int, bytes]]:
     """Return the CSV lines and public keys of (member, other cells, voter index, secret)."""
     rows, keys_by_index = [], {}
@@ -138,5 +122,5 @@ def _issue_batch(
         credential = Credential(voter_index, secret)
         other_cells = encoded_cells.decode().split("\n")[1:]
         rows.append(build_row(decode_member(encoded_member), other_cells, credential, page_url))
-        keys_by_index[voter_index] = credential.derive_signing_key().public_key
+        keys_by_index[voter_index] = credential.derive_signing_key(election_id).public_key
     return list(format_rows(rows)), keys_by_index

@@ -60,10 +60,10 @@ class CodeRow:
             yield row
             row = row.previous
 
-    def derive_public_key(self) -> bytes:
-        """Return the public key of the code."""
+    def derive_public_key(self, manifest: Manifest) -> bytes:
+        """Return the public key of the code in the election of `manifest`."""
         try:
-            return parse_code(self.code).derive_signing_key().public_key
+            return parse_code(self.code).derive_signing_key(manifest.election_id).public_key
         except InputError as error:
             raise InputError(
                 f"the code of {self.member.member_id!r} is damaged in the codes files; restore "
@@ -78,7 +78,7 @@ class CodeRow:
         """
         if not self.is_amended and self.voter_index < log.manifest.roll_size:
             return True
-        public_key = self.derive_public_key()
+        public_key = self.derive_public_key(log.manifest)
         return any(item.public_key == public_key for item in log.get_history(self.voter_index))
 
     def find_voter_index(self, log: AmendmentLog) -> int | None:
@@ -189,13 +189,14 @@ class CodesFile:
         for path in self._part_paths:
             _, row = next(self._read_part(path), (0, self._first_row))
             try:
-                index, public_key = row.voter_index, row.derive_public_key()
+                index, public_key = row.voter_index, row.derive_public_key(manifest)
                 verify_membership(manifest, index, public_key, roll.prove_membership(index))
             except RuveraError as error:
                 raise InputError(
                     f"{path} is not the codes file that the import of this election wrote"
                 ) from error
         self._member_count = manifest.roll_size
+        self.identity_rule = IdentityRule(manifest.case_sensitive_ids)
 
     def check_parts(self, roll_size: int | None = None) -> None:
         """Raise InputError if a part is missing. `roll_size` is that of the import by default."""

@@ -75,7 +75,7 @@ def get_code_status(
     if not row.is_granted(log):
         return CodeStatus.NOT_GRANTED
     history = log.get_history(row.voter_index)
-    is_current = not history or row.derive_public_key() == history[-1].public_key
+    is_current = not history or row.derive_public_key(log.manifest) == history[-1].public_key
     return CodeStatus.VALID if is_current else CodeStatus.OUTDATED
 
 
@@ -92,7 +92,7 @@ def find_amended_members(
     for latest_row in codes.iterate_rows():
         for row in latest_row.iterate_versions():
             if row.is_amended:
-                ids_by_key[row.derive_public_key()] = row.member.member_id
+                ids_by_key[row.derive_public_key(log.manifest)] = row.member.member_id
             elif row.voter_index in indexes and row.is_granted(log):
                 ids_by_index[row.voter_index] = row.member.member_id
     # An added member is known by any key that the index has had since the addition.

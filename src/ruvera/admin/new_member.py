@@ -66,9 +66,8 @@ def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
             f"{codes.amendments_path} lacks {format_count(len(indexes), 'member')} whom another "
             f"copy of the files or an interrupted command has added (the first is voter "
             f"{indexes[0]}), so this may be the same person. Repeat those `amend add` commands "
-            "here without --allow-similar, which adds nobody twice. If a repetition gets this "
-            "error too, as it can after two recoveries, add all further members on that copy. "
-            "Pass --allow-similar only if this is another person"
+            "here without --allow-similar, which adds nobody twice. Pass --allow-similar "
+            "only if this is another person"
         )
 
 
@@ -80,7 +79,7 @@ def check_no_unknown_addresses(
     if not member.email or not reissues:
         return
     known_keys = {
-        row.derive_public_key()
+        row.derive_public_key(log.manifest)
         for latest_row in codes.read_candidates([])
         for row in latest_row.iterate_versions()
     }

@@ -1,13 +1,16 @@
 """The officer's signing key, and the codes that it issues in amendments."""
 
+import hmac
 from pathlib import Path
 from random import Random
 
 import msgspec
 
+from ruvera.admin.member import IdentityRule
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SEED_SIZE, SigningKey
 from ruvera.election import files
+from ruvera.election.amendments import MEMBER_TAG_SIZE
 from ruvera.election.credentials import SECRET_SIZE, Credential
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -49,28 +52,20 @@ def load_officer_key(path: Path, manifest: Manifest) -> SigningKey:
     return key
 
 
-def derive_added_credential(
-    manifest: Manifest,
-    officer_key: SigningKey,
-    member_id: str,
-    voter_index: int,
-    recovery_id: bytes,
-) -> Credential:
-    """Return the first credential of a member who is added after the recovery `recovery_id`.
+def compute_member_tag(manifest: Manifest, officer_key: SigningKey, member_id: str) -> bytes:
+    """Return the public pseudonym of `member_id`, which only `officer_key` can link to it."""
+    folded_id = IdentityRule(manifest.case_sensitive_ids).fold_id(member_id)
+    key = hash_fields("member-tag-key", officer_key.seed, manifest.election_id)
+    return hmac.digest(key, folded_id.encode(), "sha256")[:MEMBER_TAG_SIZE]
 
-    It is derived, so that any computer with the officer's key recognizes the member's addition.
-    `recovery_id` keeps an addition that is repeated after a recovery from reviving a replaced code.
+
+def derive_added_credential(officer_key: SigningKey, voter_index: int, nonce: bytes) -> Credential:
+    """Return the credential that the addition with `nonce` grants.
+
+    It is derived, so that another computer can repeat the addition and get the same row.
     """
-    fields = (officer_key.seed, manifest.digest, member_id.encode(), voter_index, recovery_id)
-    return Credential(voter_index, hash_fields("added-credential", *fields)[:SECRET_SIZE])
-
-
-def derive_legacy_credential(
-    manifest: Manifest, officer_key: SigningKey, member_id: str, sequence: int, voter_index: int
-) -> Credential:
-    """Return the credential that amendment `sequence` granted in releases up to 0.4.0."""
-    fields = (officer_key.seed, manifest.digest, member_id.encode(), sequence, voter_index)
-    return Credential(voter_index, hash_fields("amended-credential", *fields)[:SECRET_SIZE])
+    secret = hash_fields("added-credential", officer_key.seed, nonce)[:SECRET_SIZE]
+    return Credential(voter_index, secret)
 
 
 def _read_key(path: Path) -> SigningKey:

@@ -48,9 +48,10 @@ class RecordLedger:
     def is_on_roll(self, credential: Credential) -> bool:
         """Return whether `credential` is the final code of a member."""
         voter_index, electorate = credential.voter_index, self._replay.electorate
+        public_key = credential.derive_signing_key(electorate.roll.election_id).public_key
         return (
             electorate.amendments.has_key(voter_index)
-            and electorate.get_public_key(voter_index) == credential.derive_signing_key().public_key
+            and electorate.get_public_key(voter_index) == public_key
         )
 
     def _get_receipt_index(self, voter_index: int) -> int | None:

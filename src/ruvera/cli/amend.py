@@ -10,7 +10,7 @@ import click
 
 from ruvera.admin.amending import Amender
 from ruvera.admin.amendment_history import AmendmentHistory
-from ruvera.admin.amendment_session import DROPPED_CAUSE, SUPERSEDED_CAUSE, AmendmentSession
+from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.helpdesk import find_amended_members
 from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
@@ -34,6 +34,7 @@ from ruvera.text.time_format import load_time_zone
 
 # A cluster that reserves the member ends within this time.
 MEMBER_TIMEOUT_S = 300.0
+_LOSS_CAUSE = "the ledger had a later change or a ballot by then"
 
 
 @click.group("amend")
@@ -187,7 +188,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         recovery_digest = session.recovery.digest
     if recovery_digest is None:
         click.echo("No recovery awaits the officer.")
-        if lost_count := len(session.lost_amendments):
+        if lost_count := session.lost_count:
             raise RuveraError(
                 f"the ledger lacks {format_count(lost_count, 'amendment')} of "
                 f"{session.history.path}; repeat those that are still needed"
@@ -215,14 +216,12 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
 def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Path | None) -> None:
     """Print the amendments and their effect; with --codes, also the members' IDs."""
     log = open_ledger_source(manifest, record_path).get_amendments()
-    document = _open_history(manifest).read_document()
-    losses = dict.fromkeys(document.superseded, SUPERSEDED_CAUSE)
-    losses |= dict.fromkeys(document.dropped, DROPPED_CAUSE)
+    losses = _open_history(manifest).read_document().lost
     member_ids = find_amended_members(codes, log, losses) if codes else {}
     for amendment in log.entries:
         _print_entry(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))
-    for amendment, cause in losses.items():
-        _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), cause)
+    for amendment in losses:
+        _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), _LOSS_CAUSE)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
     quorum = manifest.questions[0].rules.compute_quorum(log.member_count)
     click.echo(f"Quorum: {format_count(quorum, 'ballot')} of {log.member_count:,} members")

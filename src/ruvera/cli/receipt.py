@@ -234,7 +234,7 @@ def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credentia
         verify_membership(manifest, voter_index, public_key, roll.prove_membership(voter_index))
     except VerificationError as error:
         raise InputError(f"{roll_path} is damaged or belongs to another election") from error
-    return public_key == credential.derive_signing_key().public_key
+    return public_key == credential.derive_signing_key(manifest.election_id).public_key
 
 
 def _fetch_receipt(

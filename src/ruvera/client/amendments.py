@@ -17,11 +17,13 @@ ATTEMPT_TIMEOUT_S = 3.0
 READ_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.05
 RETRY_DELAY_S = 0.2
-_FINAL_REJECTIONS: dict[str, str] = {
+FINAL_REJECTIONS: dict[str, str] = {
     AmendmentRejection.GRACE_ENDED: "the grace has ended, so no amendment is possible",
     AmendmentRejection.NOT_LATER: "voting already closes at that time or later, and the closing "
     "time can never be brought forward",
-    AmendmentRejection.NOT_NEXT_INDEX: "the roll is full",
+    AmendmentRejection.NOT_NEXT_INDEX: "another member has the voter index, or the roll is full",
+    AmendmentRejection.WRONG_PREDECESSOR: "the ledger has another last amendment of this member",
+    AmendmentRejection.ALREADY_A_MEMBER: "the member was already added",
     AmendmentRejection.NOT_A_MEMBER: "the member was removed",
     AmendmentRejection.ALREADY_REVOKED: "the code is already revoked",
     AmendmentRejection.VOTER_COUNTED: "the member's ballot is already counted, and it stands",
@@ -111,10 +113,10 @@ class AmendmentSubmission:
     def _classify_failure(self, server_index: int, error: Exception) -> str:
         """Return the cause of `error`. Raise once f + 1 servers, so an honest one, reject."""
         code = error.code if isinstance(error, ApiError) else None
-        if code in _FINAL_REJECTIONS:
+        if code in FINAL_REJECTIONS:
             self._rejecting_servers[code].add(server_index)
             if len(self._rejecting_servers[code]) > self._log.manifest.fault_limit:
-                raise AmendmentRejectedError(_FINAL_REJECTIONS[code]) from error
+                raise AmendmentRejectedError(FINAL_REJECTIONS[code]) from error
         if code == AmendmentRejection.VOTER_RESERVED:
             return "a ballot under the present code is being counted"
         return str(error) or "the ledger did not commit it"

@@ -199,7 +199,7 @@ class ApiClient:
             if error.code == "not_on_roll":
                 return False
             raise
-        return public_key == credential.derive_signing_key().public_key
+        return public_key == credential.derive_signing_key(self._manifest.election_id).public_key
 
     async def get_receipt(self, voter_index: int) -> Receipt | None:
         """Return the verified receipt of `voter_index`, or None if the servers have none."""

@@ -15,6 +15,9 @@ from ruvera.serialization import Bytes32, Index, Record, Signature, encode
 
 # 3000-01-01, which every date library can format.
 MAX_CLOSES_AT_S = 32_503_680_000
+NONCE_SIZE = MEMBER_TAG_SIZE = 16
+
+_Nonce = Annotated[bytes, msgspec.Meta(max_length=NONCE_SIZE)]
 
 
 class AmendmentKind(StrEnum):
@@ -34,6 +37,8 @@ class AmendmentRejection(StrEnum):
     GRACE_ENDED = "grace_ended"
     NOT_LATER = "not_later"
     NOT_NEXT_INDEX = "not_next_index"
+    WRONG_PREDECESSOR = "wrong_predecessor"
+    ALREADY_A_MEMBER = "already_a_member"
     NOT_A_MEMBER = "not_a_member"
     ALREADY_REVOKED = "already_revoked"
     VOTER_COUNTED = "voter_counted"
@@ -43,8 +48,11 @@ class AmendmentRejection(StrEnum):
 class Amended(Record, frozen=True, tag="amended"):
     """The officer's amendment number `sequence`, counted from 1.
 
-    EXTEND uses only `closes_at_s`. The other kinds use `voter_index`, and REISSUE and ADD, which
-    are called grants, also `public_key`. An unused field is 0 or empty.
+    EXTEND uses only `closes_at_s`, and the other kinds all other fields. Only REISSUE and ADD,
+    which are called grants, have a `public_key`. An unused field is 0 or empty.
+
+    `member_tag` is a keyed hash of the member's ID. `nonce` identifies the amendment, also when it
+    is restored under another `sequence`. `previous_nonce` is that of the member's last amendment.
     """
 
     sequence: Index
@@ -52,6 +60,9 @@ class Amended(Record, frozen=True, tag="amended"):
     voter_index: Index
     public_key: Annotated[bytes, msgspec.Meta(max_length=PUBLIC_KEY_SIZE)]
     closes_at_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_CLOSES_AT_S)]
+    member_tag: Annotated[bytes, msgspec.Meta(max_length=MEMBER_TAG_SIZE)]
+    nonce: _Nonce
+    previous_nonce: _Nonce
     signature: Signature
 
 
@@ -88,6 +99,9 @@ def compute_amendment_digest(manifest_digest: bytes, amendment: Amended) -> byte
         amendment.voter_index,
         amendment.public_key,
         amendment.closes_at_s,
+        amendment.member_tag,
+        amendment.nonce,
+        amendment.previous_nonce,
     )
 
 
@@ -100,9 +114,20 @@ def sign_amendment(
     voter_index: int = 0,
     public_key: bytes = b"",
     closes_at_s: int = 0,
+    member_tag: bytes = b"",
+    nonce: bytes = b"",
+    previous_nonce: bytes = b"",
 ) -> Amended:
     """Return the amendment with these fields, signed by `officer_key`."""
-    amendment = Amended(sequence, kind, voter_index, public_key, closes_at_s, b"")
+    fields = (voter_index, public_key, closes_at_s, member_tag, nonce, previous_nonce)
+    return resign_amendment(manifest, officer_key, sequence, Amended(0, kind, *fields, b""))
+
+
+def resign_amendment(
+    manifest: Manifest, officer_key: SigningKey, sequence: int, amendment: Amended
+) -> Amended:
+    """Return the change of `amendment`, signed as the amendment number `sequence`."""
+    amendment = msgspec.structs.replace(amendment, sequence=sequence)
     signature = officer_key.sign(compute_amendment_digest(manifest.digest, amendment))
     return msgspec.structs.replace(amendment, signature=signature)
 
@@ -113,8 +138,12 @@ def verify_amendment(manifest: Manifest, amendment: Amended) -> None:
         raise VerificationError("the manifest has no officer_key, so it allows no amendment")
     kind = amendment.kind
     key_size = PUBLIC_KEY_SIZE if kind in (AmendmentKind.REISSUE, AmendmentKind.ADD) else 0
-    unused_value = amendment.voter_index if kind is AmendmentKind.EXTEND else amendment.closes_at_s
-    if len(amendment.public_key) != key_size or unused_value:
+    sizes = (len(amendment.member_tag), len(amendment.nonce))
+    if kind is AmendmentKind.EXTEND:
+        is_well_formed = not any((amendment.voter_index, amendment.previous_nonce, *sizes))
+    else:
+        is_well_formed = sizes == (MEMBER_TAG_SIZE, NONCE_SIZE) and not amendment.closes_at_s
+    if len(amendment.public_key) != key_size or not is_well_formed:
         raise VerificationError(f"the fields of amendment {amendment.sequence} do not fit {kind}")
     digest = compute_amendment_digest(manifest.digest, amendment)
     try:
@@ -149,6 +178,7 @@ class AmendmentLog:
         self.index_count = self.member_count = manifest.roll_size
         self.counts: Counter[AmendmentKind] = Counter(dict.fromkeys(AmendmentKind, 0))
         self._histories: dict[int, tuple[Amended, ...]] = {}
+        self._latest_by_tag: dict[bytes, Amended] = {}
         for amendment in amendments:
             self.append(amendment)
 
@@ -168,6 +198,10 @@ class AmendmentLog:
     def get_history(self, voter_index: int) -> tuple[Amended, ...]:
         """Return the amendments of `voter_index`, oldest first."""
         return self._histories.get(voter_index, ())
+
+    def get_latest(self, member_tag: bytes) -> Amended | None:
+        """Return the last amendment of the member with `member_tag`, under any voter index."""
+        return self._latest_by_tag.get(member_tag)
 
     def is_member(self, voter_index: int) -> bool:
         """Return whether `voter_index` exists and was not removed."""
@@ -189,11 +223,19 @@ class AmendmentLog:
         if kind is AmendmentKind.EXTEND:
             is_later = amendment.closes_at_s > self.closes_at_s
             return None if is_later else AmendmentRejection.NOT_LATER
+        latest = self.get_latest(amendment.member_tag)
+        if amendment.previous_nonce != (latest.nonce if latest else b""):
+            return AmendmentRejection.WRONG_PREDECESSOR
         if kind is AmendmentKind.ADD:
+            if latest and latest.kind is not AmendmentKind.REMOVE:
+                return AmendmentRejection.ALREADY_A_MEMBER
             is_next = voter_index == self.index_count < MAX_ROLL_SIZE
             return None if is_next else AmendmentRejection.NOT_NEXT_INDEX
         if not self.is_member(voter_index):
             return AmendmentRejection.NOT_A_MEMBER
+        # A voter index has one member tag, and a member tag has one voter index at a time.
+        if self.get_history(voter_index)[-1:] != ((latest,) if latest else ()):
+            return AmendmentRejection.WRONG_PREDECESSOR
         if kind is AmendmentKind.REVOKE and not self.has_key(voter_index):
             return AmendmentRejection.ALREADY_REVOKED
         return None
@@ -208,6 +250,7 @@ class AmendmentLog:
             return
         voter_index = amendment.voter_index
         self._histories[voter_index] = (*self.get_history(voter_index), amendment)
+        self._latest_by_tag[amendment.member_tag] = amendment
         if amendment.public_key:
             self.keyless_voters.discard(voter_index)
         else:

@@ -44,10 +44,10 @@ class Credential:
     voter_index: int
     secret: bytes = field(repr=False)
 
-    def derive_signing_key(self) -> SigningKey:
-        """Return the key whose public half is on the roll."""
+    def derive_signing_key(self, election_id: bytes) -> SigningKey:
+        """Return the key whose public half is on the roll with `election_id`."""
         # The index salts the hash, so one guess at a secret tests one roll key and not all.
-        return SigningKey(hash_fields("credential", self.voter_index, self.secret))
+        return SigningKey(hash_fields("credential", election_id, self.voter_index, self.secret))
 
 
 def generate_credential(voter_index: int, rng: Random) -> Credential:

@@ -24,8 +24,8 @@ MAX_SLOT_COUNT = 128
 MAX_OPTION_COUNT = MAX_SLOT_COUNT + 1
 MAX_SERVER_COUNT = 1000
 MAX_ROLL_SIZE = 2**24
-# The size of each Merkle hash, and so of `roll_root`, by the version of the roll file.
-ROLL_HASH_SIZES = {1: 32, 2: 16}
+ROLL_HASH_SIZE = 16
+ELECTION_ID_SIZE = 16
 MAX_MANIFEST_BYTES = 4 * 2**20
 DEFAULT_GRACE_S = 300
 MAX_GRACE_S = 3600
@@ -52,11 +52,13 @@ class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Everything that devices, servers and auditors agree on. Times are Unix seconds.
 
+    `election_id` is the roll's. `case_sensitive_ids` tells how members' IDs are compared.
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     `browser_url` is the template of the servers' URLs for browsers, or empty if it is unknown.
     """
 
     version: int = MANIFEST_VERSION
+    election_id: bytes
     questions: tuple[Question, ...]
     opens_at_s: int | float
     closes_at_s: int | float
@@ -65,6 +67,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     roll_size: int
     roll_root: bytes
     member_list_digest: Bytes32 | None = None
+    case_sensitive_ids: bool = False
     officer_key: Bytes32 | None = None
     help_contact: str = ""
     organization: str = ""
@@ -83,8 +86,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if not 1 <= self.roll_size <= MAX_ROLL_SIZE:
             raise InputError(f"roll_size is {self.roll_size}, expected 1 to {MAX_ROLL_SIZE}")
-        if len(self.roll_root) not in ROLL_HASH_SIZES.values():
-            raise InputError(f"roll_root has {len(self.roll_root)} bytes, expected 16 or 32")
+        for name, expected_size in ("election_id", ELECTION_ID_SIZE), ("roll_root", ROLL_HASH_SIZE):
+            if (size := len(getattr(self, name))) != expected_size:
+                raise InputError(f"{name} has {size} bytes, expected {expected_size}")
         if not 0 < self.grace_s <= MAX_GRACE_S:
             raise InputError(f"grace_s is {self.grace_s}, expected over 0 and up to {MAX_GRACE_S}")
         max_fault_limit = (self.server_count - 1) // 4

@@ -1,10 +1,10 @@
 """The public roll: one Ed25519 key for each voter index, under a Merkle root.
 
-The file is a header (magic, version, size), the keys, then the levels of the tree from the roots
-of blocks of 8 keys upward. A server maps the file and answers at once. Rehashing a block takes
-11 hashes for each proven key, and storing the three lowest levels would take 28 bytes a voter.
+The file is a header (magic, version, size, election ID), the keys, then the levels of the tree from
+the roots of blocks of 8 keys upward. A server maps the file and answers at once. Rehashing a block
+takes 11 hashes for each proven key, and storing the three lowest levels would take 28 bytes a key.
 
-Version 2 truncates each hash to 16 bytes, which halves the proof in every roster. A forged key
+Each hash is truncated to 16 bytes, which halves the proof in every roster. A forged key
 needs a second preimage of one of at most 2**24 nodes: 2**104 hashes, against 2**96 for a voting
 code. Only the registrar could use a collision, and the registrar has every code anyway.
 """
@@ -13,6 +13,8 @@ import io
 import mmap
 import struct
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from functools import partial
+from itertools import chain
 from pathlib import Path
 
 from ruvera.crypto.merkle import (
@@ -26,14 +28,14 @@ from ruvera.crypto.merkle import (
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE
 from ruvera.election.credentials import Credential
 from ruvera.election.files import create_file
-from ruvera.election.manifest import MAX_ROLL_SIZE, ROLL_HASH_SIZES, Manifest
+from ruvera.election.manifest import ELECTION_ID_SIZE, MAX_ROLL_SIZE, ROLL_HASH_SIZE, Manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.errors import InputError, VerificationError
 
-ROLL_VERSION = 2
+ROLL_VERSION = 3
 ROLL_FILE = "roll.bin"
 _MAGIC = b"RUVEROLL"
-_HEADER = struct.Struct(">8sII")
+_HEADER = struct.Struct(f">8sII{ELECTION_ID_SIZE}s")
 _BLOCK_HEIGHT = 3
 _BLOCK_SIZE = 1 << _BLOCK_HEIGHT
 KEYS_PER_TASK = 5_000
@@ -47,17 +49,16 @@ class Roll:
 
     def __init__(self, data: bytes | mmap.mmap) -> None:
         self.data = memoryview(data)
-        self.version, self.size = _decode_header(self.data)
-        self._hash_size = ROLL_HASH_SIZES[self.version]
+        self.size, self.election_id = _decode_header(self.data)
         levels_offset = _HEADER.size + self.size * PUBLIC_KEY_SIZE
-        expected_size = _compute_file_size(self.size, self._hash_size)
+        expected_size = _compute_file_size(self.size)
         if len(data) != expected_size:
             raise InputError(
                 f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
             )
         self._keys = self.data[_HEADER.size : levels_offset]
         self._tree = MerkleTree.from_levels(
-            self.data[levels_offset:], _count_blocks(self.size), self._hash_size
+            self.data[levels_offset:], _count_blocks(self.size), ROLL_HASH_SIZE
         )
         self.root = self._tree.get_root(self._tree.size)
 
@@ -72,25 +73,25 @@ class Roll:
             raise InputError(f"{roll_path}: {error}") from error
 
     @classmethod
-    def from_public_keys(cls, keys: Iterable[bytes], version: int = ROLL_VERSION) -> "Roll":
+    def from_public_keys(cls, keys: Iterable[bytes], election_id: bytes) -> "Roll":
         """Build a roll in memory, with `keys` in voter index order."""
-        hash_size, stream = ROLL_HASH_SIZES[version], io.BytesIO()
+        stream = io.BytesIO()
         stream.seek(_HEADER.size)
 
         def store_block(block: list[bytes]) -> bytes:
             stream.writelines(block)
-            return compute_root([hash_leaf(key, hash_size) for key in block])
+            return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in block])
 
-        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), hash_size)
+        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), ROLL_HASH_SIZE)
         size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
         tree.write_levels(stream)
         stream.seek(0)
-        stream.write(_HEADER.pack(_MAGIC, version, size))
+        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size, election_id))
         return cls(stream.getvalue())
 
     def rehash_keys(self) -> "Roll":
-        """Return a roll in memory with this one's keys and version, and a newly computed tree."""
-        return Roll.from_public_keys(map(self.get_public_key, range(self.size)), self.version)
+        """Return a roll in memory with this one's keys and ID, and a newly computed tree."""
+        return Roll.from_public_keys(map(self.get_public_key, range(self.size)), self.election_id)
 
     def write(self, path: Path) -> None:
         """Write the roll to the new file `path`."""
@@ -119,7 +120,7 @@ class Roll:
             return self._tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self._tree.size)
         indexes = range(self.size)[node_index << height : (node_index + 1) << height]
         keys = map(self.get_public_key, indexes)
-        return compute_root([hash_leaf(key, self._hash_size) for key in keys])
+        return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in keys])
 
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
@@ -128,11 +129,11 @@ class Roll:
 
 def compute_roll_file_size(manifest: Manifest) -> int:
     """Return the byte count of the roll file of `manifest`."""
-    return _compute_file_size(manifest.roll_size, len(manifest.roll_root))
+    return _compute_file_size(manifest.roll_size)
 
 
-def _compute_file_size(roll_size: int, hash_size: int) -> int:
-    levels_size = compute_levels_size(_count_blocks(roll_size), hash_size)
+def _compute_file_size(roll_size: int) -> int:
+    levels_size = compute_levels_size(_count_blocks(roll_size), ROLL_HASH_SIZE)
     return _HEADER.size + roll_size * PUBLIC_KEY_SIZE + levels_size
 
 
@@ -149,10 +150,11 @@ def verify_membership(
 
 def verify_voter_keys(manifest: Manifest, public_keys: Mapping[int, bytes], proof: bytes) -> None:
     """Raise VerificationError unless the manifest's roll has all `public_keys`, by voter index."""
-    hash_size = len(manifest.roll_root)
-    leaf_hashes = {index: hash_leaf(key, hash_size) for index, key in public_keys.items()}
+    leaf_hashes = {index: hash_leaf(key, ROLL_HASH_SIZE) for index, key in public_keys.items()}
     try:
-        verify_multiproof(leaf_hashes, manifest.roll_size, proof, manifest.roll_root, hash_size)
+        verify_multiproof(
+            leaf_hashes, manifest.roll_size, proof, manifest.roll_root, ROLL_HASH_SIZE
+        )
     except VerificationError as error:
         voters = " or ".join(map(str, public_keys))
         raise VerificationError(f"voter {voters} is not on the roll: {error}") from error
@@ -162,6 +164,11 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
     """Rehash every key, and raise VerificationError unless `roll` is the manifest's roll."""
     if roll.size != manifest.roll_size:
         raise VerificationError(f"roll has {roll.size} keys, expected {manifest.roll_size}")
+    if roll.election_id != manifest.election_id:
+        raise VerificationError(
+            f"roll has the election ID {roll.election_id.hex()}, "
+            f"expected {manifest.election_id.hex()}"
+        )
     rebuilt_roll = roll.rehash_keys()
     if rebuilt_roll.root == manifest.roll_root:
         if rebuilt_roll.data != roll.data:
@@ -205,26 +212,30 @@ def compute_process_count(key_count: int) -> int:
     return min(key_count // (_MIN_TASKS_PER_PROCESS * KEYS_PER_TASK), _MAX_PROCESS_COUNT)
 
 
-def derive_public_keys(credentials: Sequence[Credential]) -> list[bytes]:
-    """Return the public key of each credential, using several cores for a large roll."""
+def build_roll(credentials: Sequence[Credential], election_id: bytes) -> Roll:
+    """Return the roll of `credentials`, in voter index order. A large one uses several cores."""
     fields = ((item.voter_index, item.secret) for item in credentials)
-    tasks = split_into_batches(fields, KEYS_PER_TASK)
     key_batches = map_in_processes(
-        _derive_key_batch, tasks, compute_process_count(len(credentials))
+        partial(_derive_key_batch, election_id),
+        split_into_batches(fields, KEYS_PER_TASK),
+        compute_process_count(len(credentials)),
     )
-    return [public_key for key_batch in key_batches for public_key in key_batch]
+    return Roll.from_public_keys(chain.from_iterable(key_batches), election_id)
 
 
-def _derive_key_batch(credentials: list[tuple[int, bytes]]) -> list[bytes]:
-    return [Credential(*fields).derive_signing_key().public_key for fields in credentials]
+def _derive_key_batch(election_id: bytes, credentials: list[tuple[int, bytes]]) -> list[bytes]:
+    return [Credential(*item).derive_signing_key(election_id).public_key for item in credentials]
 
 
-def _decode_header(data: memoryview) -> tuple[int, int]:
+def _decode_header(data: memoryview) -> tuple[int, bytes]:
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise InputError("not a roll file; `ruvera roll import` creates one")
-    _, version, size = _HEADER.unpack_from(data)
-    if version not in ROLL_HASH_SIZES:
-        raise InputError(f"roll has version {version}; this program reads 1 to {ROLL_VERSION}")
+    _, version, size, election_id = _HEADER.unpack_from(data)
+    if version != ROLL_VERSION:
+        raise InputError(
+            f"roll has version {version}, expected {ROLL_VERSION}; a new election needs a new "
+            "`ruvera roll import`"
+        )
     if not 1 <= size <= MAX_ROLL_SIZE:
         raise InputError(f"roll has {size} voters, expected 1 to {MAX_ROLL_SIZE}")
-    return int(version), int(size)
+    return size, election_id

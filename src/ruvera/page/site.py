@@ -98,6 +98,7 @@ def pin_manifest(
         "helpContact": manifest.help_contact,
         "officerKey": manifest.officer_key,
         "electionKey": election_key and election_key.encode(),
+        "electionId": manifest.election_id,
         "rollSize": manifest.roll_size,
         "rollRoot": manifest.roll_root,
         "majority": manifest.decryption_threshold,

@@ -124,7 +124,7 @@ class Device:
         self.status: BallotStatus | None = None
         self._manifest = manifest
         self._election_key = election_key
-        self._voter_key = credential.derive_signing_key()
+        self._voter_key = credential.derive_signing_key(manifest.election_id)
         self._rng = rng
         self._cipher = StateCipher(credential, rng)
         self._state = load_device_state(

@@ -18,6 +18,7 @@ from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
     DEFAULT_GRACE_S,
+    ELECTION_ID_SIZE,
     MANIFEST_FILE,
     Manifest,
     ServerInfo,
@@ -25,7 +26,7 @@ from ruvera.election.manifest import (
     load_manifest,
 )
 from ruvera.election.question import Question
-from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
+from ruvera.election.roll import ROLL_FILE, Roll, build_roll
 from ruvera.errors import InputError
 from ruvera.simulator.workload import REGION_COUNT
 
@@ -52,7 +53,7 @@ def derive_credential(seed: int, voter_index: int) -> Credential:
 def derive_roll(seed: int, roll_size: int) -> Roll:
     """Return the roll of the first `roll_size` test credentials."""
     credentials = [derive_credential(seed, voter_index) for voter_index in range(roll_size)]
-    return Roll.from_public_keys(derive_public_keys(credentials))
+    return build_roll(credentials, hash_fields("test-election", seed)[:ELECTION_ID_SIZE])
 
 
 def get_key_directory(prepared_directory: Path, server_index: int) -> Path:
@@ -66,6 +67,7 @@ def prepare_election(
     """Write the roll, fresh server keys and the manifest template to an empty directory."""
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
+            election_id=roll.election_id,
             questions=(_build_question(option_count),),
             opens_at_s=0,
             closes_at_s=1,

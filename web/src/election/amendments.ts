@@ -19,6 +19,9 @@ function defineAmended(bytes: BytesSchema) {
     voterIndex: Index,
     publicKey: bytes,
     closesAtS: z.int().check(z.gte(0)),
+    memberTag: bytes,
+    nonce: bytes,
+    previousNonce: bytes,
     signature: bytes,
   });
 }
@@ -33,7 +36,8 @@ async function verifyAmendment(manifest: Manifest, amendment: Amended): Promise<
   }
   const { sequence, kind, voterIndex, publicKey, closesAtS, signature } = amendment;
   const fields = [sequence, utf8ToBytes(kind), voterIndex, publicKey, closesAtS];
-  const digest = hashFields("amendment", manifest.digest, ...fields);
+  const memberFields = [amendment.memberTag, amendment.nonce, amendment.previousNonce];
+  const digest = hashFields("amendment", manifest.digest, ...fields, ...memberFields);
   await verifySignature(manifest.officerKey, digest, signature);
 }
 

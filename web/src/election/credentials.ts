@@ -26,13 +26,14 @@ const PAYLOAD_LENGTH = 24;
 const INDEX_SIZE = 3;
 
 /** Returns the credential of the one voting code in `text`, or throws InvalidCodeError. */
-export async function parseCode(text: string): Promise<Credential> {
+export async function parseCode(text: string, electionId: Uint8Array): Promise<Credential> {
   const payload = decodePayload(extractCode(text));
   const voterIndex = Number(bytesToNumberBE(payload.subarray(0, INDEX_SIZE)));
   const secret = payload.subarray(INDEX_SIZE);
+  const seed = hashFields("credential", electionId, voterIndex, secret);
   return {
     voterIndex,
-    signingKey: await importKeyPair("Ed25519", hashFields("credential", voterIndex, secret)),
+    signingKey: await importKeyPair("Ed25519", seed),
     stateSecret: hashFields("state-secret", voterIndex, secret),
   };
 }

@@ -24,6 +24,7 @@ export const Manifest = z.object({
   officerKey: z.nullable(Base64Bytes),
   /** Verified by the page's builder. If it is null, each device verifies its gateway's proof. */
   electionKey: z.nullable(Base64Bytes),
+  electionId: Base64Bytes,
   rollSize: Index,
   rollRoot: Base64Bytes,
   majority: Index,

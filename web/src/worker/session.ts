@@ -134,7 +134,7 @@ export class VoterSession {
   }
 
   async #selectMember(code: string): Promise<VoterRunner> {
-    const credential = await parseCode(code);
+    const credential = await parseCode(code, this.manifest.electionId);
     const tag = bytesToHex(hashFields("member-tag", credential.stateSecret));
     // A refusal is stale once the member asks again.
     if (tag !== this.#memberTag || this.#runner?.client.device.status?.refusal) {

@@ -28,7 +28,10 @@ async function handleRequest(request: Request): Promise<Step> {
       electionKeys.get(request.electionKey) ?? decodePoint(base64.decode(request.electionKey));
     electionKeys.set(request.electionKey, key);
     const election = new ElectionContext(manifest, key);
-    devices.set(request.id, new Device(manifest, await parseCode(request.code), election));
+    devices.set(
+      request.id,
+      new Device(manifest, await parseCode(request.code, manifest.electionId), election),
+    );
     return {};
   }
   const device = devices.get(request.id);

@@ -12,7 +12,7 @@ export const election = new ElectionContext(
   manifest,
   decodePoint(base64.decode(vectors.electionKey)),
 );
-export const credential = await parseCode(vectors.device.code);
+export const credential = await parseCode(vectors.device.code, manifest.electionId);
 
 /** Returns the stored state and the first server frame of the device vector `name`. */
 export function getDeviceVector(name: string): { state: Uint8Array; frame: Uint8Array } {

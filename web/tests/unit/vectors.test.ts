@@ -21,9 +21,9 @@ test("value generator", () => {
 
 test.for(vectors.codes)("code $text", async ({ text, defect, voterIndex, publicKey }) => {
   if (defect) {
-    await expect(parseCode(text)).rejects.toMatchObject({ defect });
+    await expect(parseCode(text, manifest.electionId)).rejects.toMatchObject({ defect });
   } else {
-    const parsed = await parseCode(text);
+    const parsed = await parseCode(text, manifest.electionId);
     expect([parsed.voterIndex, base64.encode(parsed.signingKey.publicKey)]).toEqual([
       voterIndex,
       publicKey,
