@@ -17,7 +17,7 @@ from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import generate_credential
 from ruvera.election.electorate import Electorate
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from tests.support.amendments import append_amendment, sign_next_amendment
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import ELECTION_ID, HOST
@@ -63,7 +63,7 @@ async def ledger(tmp_path, bodies, monkeypatch):
 
 
 def build_result_response(ledger, counts):
-    result = build_result(ledger.manifest, counts)
+    result = build_result(ledger.manifest, Tally(sum(counts), (counts,)), ledger.manifest.roll_size)
     return ResultResponse(**asdict(result), grace_ended_at_s=60, grace_ballot_count=3)
 
 

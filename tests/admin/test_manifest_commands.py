@@ -9,10 +9,10 @@ from types import SimpleNamespace
 import pytest
 
 from ruvera.admin.officer_key import load_officer_key
-from ruvera.election.decision_rules import MajorityRule, Rules
+from ruvera.election.decision_rules import Rules
 from ruvera.election.identity import find_server_index, load_identity
 from ruvera.election.manifest import load_manifest
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from ruvera.election.roll import Roll
 from tests.admin.scripted_election import FIRST
 from tests.end_to_end.commands import run_ruvera
@@ -52,7 +52,11 @@ def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
     assert manifest.options == ("Yes", "No", "Blank vote")
     assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
     assert manifest.questions[0].rules == Rules(
-        majority=MajorityRule.SIMPLE, blank_option=2, quorum_ballot_count=3, quorum_fraction=(1, 5)
+        motion_option=0,
+        required_fraction=(1, 2),
+        is_strict=True,
+        abstention_options=(2,),
+        quorum_fraction=(1, 5),
     )
     assert manifest.organization == "Example Housing Federation"
     assert manifest.time_zone == "Europe/Stockholm"
@@ -68,7 +72,9 @@ def test_motion_option_follows_its_label(run_command):
     run_command(CREATE_COMMAND)
     manifest = load_manifest(Path("election"))
     assert manifest.options[manifest.questions[0].rules.motion_option] == "Yes"
-    assert manifest.options[manifest.questions[0].rules.blank_option] == "Blank vote"
+    assert manifest.options[-1] == "Blank vote" and manifest.questions[
+        0
+    ].rules.abstention_options == (2,)
 
 
 def test_tolerated_losses_are_stated(run_command):
@@ -193,24 +199,24 @@ def test_certificate_that_openssl_cannot_parse_is_refused(run_command):
 
 @pytest.mark.parametrize("text", ["four-fifths", "Four fifths", "4/5", "8 / 10", "80%", "80.0 %"])
 def test_any_fraction_can_be_the_majority(run_command, text):
-    edit_file("election.toml", '"simple"', f'"{text}"')
-    assert "Majority: 4/5, for 'Yes'" in run_command(CREATE_COMMAND).stdout
-    assert load_manifest(Path("election")).questions[0].rules.majority_fraction == (4, 5)
+    edit_file("election.toml", '"simple"\ntie = "reject"', f'"{text}"')
+    assert "Majority: 'Yes' needs at least 4/5 of the votes" in run_command(CREATE_COMMAND).stdout
+    assert load_manifest(Path("election")).questions[0].rules.required_fraction == (4, 5)
 
 
 @pytest.mark.parametrize(
     ("text", "description"),
     [
-        ("100%", "unanimous, for 'Yes'; blank ballots count only as turnout"),
-        ("55%", "11/20, for 'Yes'; exactly 11/20 suffices"),
-        ("6667/10000", "6667/10000, for"),
-        ("2/3 of all members", "2/3 of all members, for 'Yes'; exactly 2/3 suffices; a member who"),
-        ("Majority of all members", "more than half of all members, for 'Yes'; on a tie: reject"),
+        ("100%", "all the votes; blank answers count only as turnout"),
+        ("55%", "at least 11/20 of the votes"),
+        ("6667/10000", "at least 6667/10000 of"),
+        ("2/3 of all members", "at least 2/3 of all members; members who abstain"),
+        ("Majority of all members", "more than half of all members;"),
     ],
 )
 def test_majority_is_described(run_command, text, description):
-    edit_file("election.toml", '"simple"', f'"{text}"')
-    assert f"Majority: {description}" in run_command(CREATE_COMMAND).stdout
+    edit_file("election.toml", '"simple"\ntie = "reject"', f'"{text}"')
+    assert f"Majority: 'Yes' needs {description}" in run_command(CREATE_COMMAND).stdout
 
 
 @pytest.mark.parametrize(
@@ -223,7 +229,7 @@ def test_majority_is_described(run_command, text, description):
 def test_stated_role_decides_how_an_option_counts(run_command, statement, role, expected_decision):
     edit_file("election.toml", '"No"]', f'"No", "Onthouding"]\n{statement}')
     assert f"- Onthouding ({role})" in run_command(CREATE_COMMAND).stdout
-    result = build_result(load_manifest(Path("election")), (5, 3, 3, 1))
+    result = build_result(load_manifest(Path("election")), Tally(12, ((5, 3, 3, 1),)), 12)
     assert result.outcome.decision.value == expected_decision
 
 
@@ -232,7 +238,8 @@ def test_abstention_cannot_win_a_plurality_vote(run_command):
     edit_file("election.toml", 'motion_option = "Yes"', 'abstention_options = ["None"]')
     edit_file("election.toml", '"simple"\ntie = "reject"', '"plurality"')
     run_command(CREATE_COMMAND)
-    assert build_result(load_manifest(Path("election")), (7, 2, 3, 0)).outcome.winning_option == 2
+    result = build_result(load_manifest(Path("election")), Tally(12, ((7, 2, 3, 0),)), 12)
+    assert result.outcome.winning_option == 2
 
 
 def test_plurality_vote_needs_a_statement_of_the_options_that_cannot_win(run_command):
@@ -291,7 +298,7 @@ def test_quorum_has_no_floating_point_error(run_command, percent, expected_count
     Path("members.csv").write_text("member_id\n" + "\n".join(map(str, range(1000))))
     run_command("roll import members.csv --election large --codes large.csv")
     run_command(f"{CREATE_COMMAND} --election large")
-    assert load_manifest(Path("large")).questions[0].rules.quorum_ballot_count == expected_count
+    assert load_manifest(Path("large")).questions[0].rules.compute_quorum(1000) == expected_count
 
 
 def test_missing_file_is_named(run_command):

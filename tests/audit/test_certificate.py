@@ -13,11 +13,12 @@ from ruvera.cli.main import main
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import generate_credential
-from ruvera.election.decision_rules import MajorityRule, Rules
+from ruvera.election.decision_rules import Rules, VoteBase
 from ruvera.election.electorate import Electorate, verify_member_keys
 from ruvera.election.entries import TermStarted
+from ruvera.election.question import Question
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_files import write_certificate
 from ruvera.page.site import build_site
@@ -33,6 +34,15 @@ ELECTION = create_test_election(5, 12)
 def read_page(path):
     """Return the page without the characters that isolate the direction of its values."""
     return path.read_text().replace("\u2068", "").replace("\u2069", "")
+
+
+def render_with_rules(record_path, counts, rules):
+    report = verify_record(record_path)
+    manifest = replace_question(report.manifest, rules=rules)
+    result = build_result(manifest, Tally(sum(counts), (counts,)), 40)
+    certificate = replace(report.certificate, questions=manifest.questions, result=result)
+    write_certificate(certificate, record_path)
+    return read_page(record_path / "certificate.html")
 
 
 def write_amended_record(path, *, uses_old_code=False):
@@ -141,14 +151,14 @@ def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
     certificate = verify_record(record_path).certificate
     certificate = replace(
         certificate,
-        result=replace(certificate.result, question="<script>$counts", options=("<b>", "B", "C")),
+        questions=(Question(text="<script>$questions", options=("<b>", "B", "C")),),
         outages=[CertifiedOutage(60, 150)],
         recoveries=[CertifiedRecovery(7, ["north-1", "east-1"])],
         is_officer_waived=True,
     )
     write_certificate(certificate, record_path)
     page = read_page(record_path / "certificate.html")
-    assert "&lt;script&gt;$counts" in page and "<b>" not in page
+    assert "&lt;script&gt;$questions" in page and "<b>" not in page
     assert "00:01:00 UTC to 1970-01-01 00:02:30 UTC (0:01:30)" in page
     assert "ledger entry 7, with the consent of north-1, east-1" in page
     assert "closed the election without the officer" in page
@@ -156,10 +166,7 @@ def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
 
 
 def test_percentages_exclude_the_blank_ballots_that_the_rule_excludes(record_path):
-    certificate = verify_record(record_path).certificate
-    rules = replace(certificate.rules, blank_option=2)
-    write_certificate(replace(certificate, rules=rules), record_path)
-    page = read_page(record_path / "certificate.html")
+    page = render_with_rules(record_path, (12, 11, 11), Rules(abstention_options=(2,)))
     assert "<td>12</td><td>52.17%</td>" in page and "(abstention)</th><td>11</td><td></td>" in page
 
 
@@ -175,10 +182,18 @@ def test_records_of_different_lengths_give_one_certificate_whose_root_verify_pri
     assert first.entry_count < second.entry_count and first.certificate == second.certificate
     output = CliRunner().invoke(main, ["verify", str(tmp_path / "second")]).stdout
     assert f"Ledger ({first.entry_count} entries): {first.certificate.ledger_root}" in output
+    assert f" {first.entry_count} ledger entries." in output
+
+
+def test_verify_ends_with_the_outcome_and_the_verdict_after_the_amendments(tmp_path):
+    write_amended_record(tmp_path / "record")
+    lines = CliRunner().invoke(main, ["verify", str(tmp_path / "record")]).stdout.splitlines()
+    assert lines[2].startswith("Amendment") and '"Option 1" won' in lines[-4]
+    assert lines[-2].startswith("The record is valid")
 
 
 def test_certificate_has_one_quorum_after_amendments(tmp_path):
-    rules = Rules(quorum_ballot_count=6, quorum_fraction=(1, 2))
+    rules = Rules(quorum_fraction=(1, 2))
     ledger = LedgerBuilder(create_test_election(5, 12, rules=rules))
     ledger.open_election()
     append_amendment(ledger, "add", voter_index=12, public_key=bytes(32))
@@ -186,7 +201,7 @@ def test_certificate_has_one_quorum_after_amendments(tmp_path):
     ledger.decrypt_total()
     RecordWriter(ledger, {}).write_directory(tmp_path)
     certificate = verify_record(tmp_path).certificate
-    assert certificate.rules.quorum_ballot_count == certificate.result.quorum_ballot_count == 7
+    assert certificate.result.quorum_ballot_count == 7
 
 
 def test_certificate_has_the_site_languages_the_organization_and_the_time_zone(tmp_path):
@@ -208,28 +223,45 @@ def test_certificate_has_the_site_languages_the_organization_and_the_time_zone(t
 
 def test_result_precedes_a_long_question(record_path):
     certificate = verify_record(record_path).certificate
-    result = replace(certificate.result, question="word " * 999 + "end")
-    write_certificate(replace(certificate, result=result), record_path)
+    question = replace(certificate.questions[0], text="word " * 999 + "end")
+    write_certificate(replace(certificate, questions=(question,)), record_path)
     before, _, after = read_page(record_path / "certificate.html").partition("Most votes")
-    assert before.count("word ") == 60 and result.question in after
+    assert before.count("word ") == 60 and question.text in after
 
 
 @pytest.mark.parametrize(
     ("changes", "texts"),
     [
-        ({"majority_fraction": (6667, 10000)}, ["did not pass", "66.667%", "Votes needed: 17"]),
-        ({"majority_fraction": (1, 1)}, ["did not pass", "needs all of the votes"]),
-        ({"is_of_all_members": True}, ["16 of 40 votes", "2/3 of all members", "needed: 27"]),
-        ({"quorum_ballot_count": 25}, ["below the quorum", "24 of 40", "quorum of 25 ballots"]),
+        ({"required_fraction": (6667, 10000)}, ["did not pass", "66.667%", "Votes needed: 17"]),
+        ({"required_fraction": (1, 1)}, ["did not pass", "needs all of the votes"]),
+        ({"is_strict": True}, ["did not pass", "more than 2/3 of the votes", "needed: 17"]),
+        ({"base": VoteBase.MEMBERS}, ["votes of 16 of 40 members", "2/3 of all members", "d: 27"]),
+        ({"quorum_fraction": (5, 8)}, ["below the quorum", "24 of 40", "quorum of 25 ballots"]),
     ],
 )
 def test_page_explains_the_decision(record_path, changes, texts):
-    report = verify_record(record_path)
-    rules = replace(Rules(majority=MajorityRule.FRACTION, majority_fraction=(2, 3)), **changes)
-    result = build_result(replace_question(report.manifest, rules=rules), (16, 8, 0))
-    write_certificate(replace(report.certificate, rules=rules, result=result), record_path)
-    page = read_page(record_path / "certificate.html")
+    rules = replace(Rules(motion_option=0, required_fraction=(2, 3)), **changes)
+    page = render_with_rules(record_path, (16, 8, 0), rules)
     assert [text for text in texts if text not in page] == []
+
+
+def test_exactly_half_of_all_ballots_is_not_called_a_tie(record_path):
+    rules = Rules(
+        motion_option=0,
+        required_fraction=(1, 2),
+        is_strict=True,
+        base=VoteBase.BALLOTS,
+        abstention_options=(2,),
+    )
+    page = render_with_rules(record_path, (10, 6, 4), rules)
+    assert "That is exactly half. Votes needed: 11." in page and " tie" not in page
+
+
+def test_motion_without_a_vote_is_not_said_to_pass_on_a_tie(record_path):
+    page = render_with_rules(
+        record_path, (0, 0, 0), Rules(motion_option=0, required_fraction=(1, 2))
+    )
+    assert "did not pass" in page and "No vote was cast" in page and " tie" not in page
 
 
 def test_lost_evidence_is_certified_as_unverified_and_is_never_valid(record_path, tmp_path):

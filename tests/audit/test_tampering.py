@@ -173,13 +173,14 @@ def test_changed_proof_in_evidence(record_path, item_name):
 @pytest.mark.parametrize(
     ("changes", "expected_text"),
     [
-        ({"counts": [12, 12, 10]}, "count of option 1 ('Option 1') is 12"),
+        ({"counts": [12, 12, 10]}, "counts is (12, 12, 10), expected (12, 11, 11)"),
         ({"counts": [12, 11]}, "counts is (12, 11), expected (12, 11, 11)"),
         ({"counts": [12, 11, 11, 11]}, "counts is (12, 11, 11, 11)"),
+        ({"questions": []}, "questions is ()"),
         ({"ballot_count": 35}, "ballot_count is 35, expected 34"),
         ({"options": ["Option 1", "Option 0", "Option 2"]}, "options is"),
         ({"outcome": {"decision": "tied", "winning_option": None, "summary": ""}}, "outcome is"),
-        ({"version": 4}, "has version 4"),
+        ({"version": 5}, "has version 5"),
     ],
 )
 def test_changed_result(record_path, changes, expected_text):
@@ -187,6 +188,14 @@ def test_changed_result(record_path, changes, expected_text):
     path.write_text(json.dumps(json.loads(path.read_text()) | changes))
     message = get_failure_message(record_path)
     assert message.startswith("result.json") and expected_text in message
+
+
+def test_changed_count_of_a_question(record_path):
+    path = record_path / "result.json"
+    result = json.loads(path.read_text())
+    result["questions"][0]["counts"] = [12, 12, 10]
+    path.write_text(json.dumps(result))
+    assert "count of option 1 ('Option 1') is 12" in get_failure_message(record_path)
 
 
 def test_changed_roll_key(record_path):

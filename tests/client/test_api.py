@@ -25,7 +25,7 @@ from ruvera.client import api as api_module
 from ruvera.client.api import ApiClient, ApiError, UnreachableError
 from ruvera.client.transport import open_websocket
 from ruvera.election.identity import encode_host_name
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from ruvera.errors import InputError
 from tests.client.test_failover import MockNetwork
 from tests.support.clusters import create_open_ledger, create_receipt
@@ -98,7 +98,8 @@ async def test_receipt_is_verified_and_must_be_the_voters_own(ledger, responses)
 
 
 async def test_result_with_a_wrong_decision_is_rejected(ledger, responses):
-    responses.append((200, replace(build_result(ledger.manifest, [4, 6]), counts=(6, 4))))
+    result = build_result(ledger.manifest, Tally(10, ((4, 6),)), 30)
+    responses.append((200, replace(result, counts=(6, 4))))
     async with ApiClient(ledger.manifest, 0) as api:
         with pytest.raises(UnreachableError, match="does not follow"):
             await api.get_result()

@@ -26,7 +26,7 @@ def test_digest_is_the_sha256_of_the_file(tmp_path):
 
 def test_digest_covers_the_rules():
     digest = MANIFEST.digest
-    assert replace_question(MANIFEST, rules=Rules(quorum_ballot_count=1)).digest != digest
+    assert replace_question(MANIFEST, rules=Rules(quorum_fraction=(1, 2))).digest != digest
 
 
 @pytest.mark.parametrize("version", [1, 2, 3])
@@ -78,7 +78,7 @@ def test_invalid_manifest_is_refused(changes, message):
         ({"options": ("Yes",)}, "at least 2 options"),
         ({"options": tuple(map(str, range(130)))}, "need 129 slots, expected 1 to 128"),
         ({"options": ("Yes", "yes ")}, "distinct"),
-        ({"rules": Rules(blank_option=2)}, "blank_option 2"),
+        ({"rules": Rules(abstention_options=(2,))}, "expected distinct option indexes"),
         ({"max_choices": 3}, "max_choices is 3, expected 1 to 2"),
         ({"min_choices": 2}, "min_choices is 2, expected 0 to 1"),
         ({"exclusive_options": (2,)}, "exclusive_options is"),

@@ -51,7 +51,7 @@ def assemble_manifest(
     source = load_roll_source(election_directory, roll)
     manifest = Manifest(
         election_id=roll.election_id,
-        questions=(election.build_question(roll.size),),
+        questions=election.ballot_questions,
         opens_at_s=int(election.opens_at.timestamp()),
         closes_at_s=int(election.closes_at.timestamp()),
         grace_s=election.grace_s,

@@ -39,7 +39,9 @@ def load_toml(path: Path, document_type: type[T], example_values: Mapping[str, s
 
 
 def _explain_mismatch(message: str, example_values: Mapping[str, str]) -> str:
-    if "unknown field" in message:
+    if match := re.search(r"unknown field `(.*?)`", message, re.DOTALL):
+        if match[1] in example_values and "]`" in message:
+            return f"{message}; write {match[1]} above the first line that starts with [["
         return f"{message}; the keys are {', '.join(example_values)}"
     match = re.search(r"(?:required field `|\.)(\w+)(?:\[\d+\])?`", message)
     if match and match[1] in example_values:

@@ -4,11 +4,11 @@ import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind
-from ruvera.election.decision_rules import Rules
-from ruvera.election.result import ElectionResult, describe_majority
+from ruvera.election.question import Question
+from ruvera.election.result import ElectionResult
 from ruvera.text.time_format import format_time, load_time_zone
 
-CERTIFICATE_VERSION = 2
+CERTIFICATE_VERSION = 3
 _AMENDMENT_LABELS = {
     AmendmentKind.EXTEND: "closing time extended",
     AmendmentKind.REVOKE: "code revoked",
@@ -46,7 +46,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """What a verified record establishes. Times are Unix seconds; digests are hexadecimal.
 
     `grace_ended_at_s` is None for a ledger of version 1, which records no grace and no outage.
-    `rules` has the quorum of the amended electorate. `ledger_size` and `ledger_root` end at the
+    `questions` are the manifest's, with their rules. `ledger_size` and `ledger_root` end at the
     entry that completes the decryption, since the ledger grows until the servers stop.
     `is_officer_waived` means that voting never resumed after a recovery.
     """
@@ -56,8 +56,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     time_zone: str
     result: ElectionResult
     unverified_subtotals: list[UnverifiedSubtotal]
-    rules: Rules
-    majority_description: str
+    questions: tuple[Question, ...]
     opens_at_s: float
     original_closes_at_s: float
     closes_at_s: float
@@ -96,11 +95,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         time_zone=manifest.time_zone,
         result=result,
         unverified_subtotals=replay.unverified_subtotals,
-        rules=msgspec.structs.replace(
-            manifest.questions[0].rules,
-            quorum_ballot_count=manifest.questions[0].rules.compute_quorum(log.member_count),
-        ),
-        majority_description=describe_majority(manifest),
+        questions=manifest.questions,
         opens_at_s=manifest.opens_at_s,
         original_closes_at_s=manifest.closes_at_s,
         closes_at_s=log.closes_at_s,

@@ -24,6 +24,7 @@ from ruvera.election.entries import (
 from ruvera.election.files import create_file, stage_directory
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
+from ruvera.election.result import Tally
 from ruvera.election.roll import Roll, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
 from ruvera.net.concurrency_limit import ConcurrencyLimit
@@ -67,7 +68,7 @@ async def export_record(
             await exit_stack.enter_async_context(ApiClient(manifest))
             for _ in range(min(_MAX_CLIENT_COUNT, manifest.server_count))
         ]
-        counts, checkpoint = await _call_with_retries(
+        tally, checkpoint = await _call_with_retries(
             lambda: _fetch_final_state(clients[0], include_result), _INITIAL_RETRY_COUNT
         )
         source = _ApiSource(clients)
@@ -76,9 +77,7 @@ async def export_record(
         while include_result and source.count_decryption_shares() < manifest.decryption_threshold:
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
-        chunks = generate_record(
-            manifest, roll, checkpoint, counts, source, _MAX_BUFFERED_SUBTOTALS
-        )
+        chunks = generate_record(manifest, roll, checkpoint, tally, source, _MAX_BUFFERED_SUBTOTALS)
         await write_record(chunks, directory)
     return source.subtotals_without_evidence
 
@@ -235,9 +234,9 @@ class _ApiSource:
 
 async def _fetch_final_state(
     client: ApiClient, include_result: bool
-) -> tuple[tuple[int, ...] | None, Checkpoint]:
-    counts = (await client.get_result()).counts if include_result else None
-    return counts, await client.get_checkpoint()
+) -> tuple[Tally | None, Checkpoint]:
+    tally = (await client.get_result()).tally if include_result else None
+    return tally, await client.get_checkpoint()
 
 
 async def _call_with_retries(

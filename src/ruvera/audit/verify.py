@@ -5,6 +5,8 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from ruvera.audit.certificate import ResultCertificate, build_certificate
 from ruvera.audit.evidence_check import (
     SubtotalEvidence,
@@ -17,9 +19,10 @@ from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.electorate import Electorate
 from ruvera.election.manifest import MANIFEST_FILE, Manifest
+from ruvera.election.outcome import QuestionResult
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
-from ruvera.election.result import ElectionResult, build_result, upgrade_result
+from ruvera.election.result import ElectionResult, Tally, build_result
 from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.ledger.state import ElectionState
@@ -178,22 +181,36 @@ def _verify_result(
         raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
     if result is None:
         raise MissingResultFileError(f"record is missing {RESULT_FILE}")
-    expected = build_result(state.manifest, state.counts, state.amendments.member_count)
-    if len(result.counts) == len(expected.counts):
-        for index, option in enumerate(expected.options):
-            if result.counts[index] != expected.counts[index]:
-                raise VerificationError(
-                    f"{RESULT_FILE}: the count of option {index} ({option!r}) is "
-                    f"{result.counts[index]}, but the ledger decrypts to {expected.counts[index]}"
-                )
-        result = upgrade_result(state.manifest, result)
-    for field_name in ElectionResult.__struct_fields__:
+    tally = Tally(state.ballot_count, (state.counts,))
+    expected = build_result(state.manifest, tally, state.amendments.member_count)
+    for index, items in enumerate(zip(result.questions, expected.questions, strict=False)):
+        prefix = (
+            f"{RESULT_FILE}, question {index + 1}" if len(expected.questions) > 1 else RESULT_FILE
+        )
+        _compare_counts(prefix, *items)
+        _compare_fields(prefix, *items)
+    _compare_fields(RESULT_FILE, result, expected)
+    return result
+
+
+def _compare_counts(prefix: str, result: QuestionResult, expected: QuestionResult) -> None:
+    for index, (count, expected_count) in enumerate(
+        zip(result.counts, expected.counts, strict=False)
+    ):
+        if count != expected_count:
+            raise VerificationError(
+                f"{prefix}: the count of option {index} ({expected.options[index]!r}) is "
+                f"{count}, but the ledger decrypts to {expected_count}"
+            )
+
+
+def _compare_fields(prefix: str, result: msgspec.Struct, expected: msgspec.Struct) -> None:
+    for field_name in expected.__struct_fields__:
         value, expected_value = getattr(result, field_name), getattr(expected, field_name)
         if value != expected_value:
             raise VerificationError(
-                f"{RESULT_FILE}: {field_name} is {value!r}, expected {expected_value!r}"
+                f"{prefix}: {field_name} is {value!r}, expected {expected_value!r}"
             )
-    return result
 
 
 def _verify_receipt_is_counted(state: ElectionState, tree: MerkleTree, receipt: Receipt) -> None:

@@ -28,6 +28,7 @@ from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.election.amendments import MAX_CLOSES_AT_S, Amended, AmendmentKind
 from ruvera.election.manifest import Manifest
+from ruvera.election.rule_text import describe_quorums
 from ruvera.errors import InputError, RuveraError
 from ruvera.text.count_format import format_count
 from ruvera.text.time_format import load_time_zone
@@ -223,8 +224,8 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
     for amendment in losses:
         _print_loss(_describe_change(manifest, amendment, member_ids.get(amendment)), _LOSS_CAUSE)
     click.echo(f"Closes: {format_time(log.closes_at_s, load_time_zone(manifest.time_zone))}")
-    quorum = manifest.questions[0].rules.compute_quorum(log.member_count)
-    click.echo(f"Quorum: {format_count(quorum, 'ballot')} of {log.member_count:,} members")
+    quorums = describe_quorums(manifest.questions, log.member_count)
+    click.echo(f"Quorum: {quorums} of {log.member_count:,} members")
 
 
 def _amend_rows(

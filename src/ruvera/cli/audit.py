@@ -15,6 +15,7 @@ from ruvera.audit.verify import (
 )
 from ruvera.cli.client_support import print_line
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
+from ruvera.cli.result_output import print_question_results
 from ruvera.election.receipt import load_receipt
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
@@ -74,10 +75,11 @@ def verify_election(
             f"no faulty item was found, but the {error}. Its ledger has a result, so export it "
             "again, and omit --without-result"
         ) from error
-    print_report(report, is_expected=fingerprint is not None)
+    # The amendments may be thousands of lines, so the verdict and the outcome follow them.
     for amendment in report.certificate.amendments:
         description = describe_amendment(amendment, report.manifest.time_zone)
         click.echo(f"Amendment {amendment.sequence}: {description}")
+    print_report(report, is_expected=fingerprint is not None)
     for path in receipt_paths:
         print_line(f"Receipt {path} is counted.")
     if report.certificate.unverified_subtotals:
@@ -85,28 +87,26 @@ def verify_election(
 
 
 def print_report(report: VerificationReport, *, is_expected: bool) -> None:
-    """Print the result and the conduct. `is_expected` says whether the manifest was pinned."""
+    """Print the conduct, the result and the verdict. `is_expected`: the manifest was pinned."""
     text = CertificateText(report.certificate, load_english(), isolates_values=False)
+    for label, lines in text.describe_conduct():
+        print_line(f"{label}: {'; '.join(lines)}")
+    click.echo("\nFingerprints:")
+    for label, fingerprint in text.describe_fingerprints():
+        click.echo(f"  {label}: {fingerprint}")
+    click.echo()
+    print_question_results(report.certificate.questions, report.result)
     warning = text.describe_unverified_ballots()
     if warning:
         click.echo(warning)
     click.echo(
         f"{'No other defect was found' if warning else 'The record is valid'}: "
         f"{report.result.ballot_count:,} ballots in "
-        f"{format_count(report.subtotal_count, 'subtotal')}, {report.entry_count:,} ledger entries."
+        f"{format_count(report.subtotal_count, 'subtotal')}, "
+        f"{report.certificate.ledger_size:,} ledger entries."
     )
     remark = "as expected" if is_expected else "compare it with the published one"
-    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})\n")
-    print_line(report.result.question)
-    for option, count in zip(report.result.options, report.result.counts, strict=True):
-        print_line(f"  {option}: {count:,}")
-    print_line(report.result.outcome.summary)
-    click.echo()
-    for label, lines in text.describe_conduct():
-        print_line(f"{label}: {'; '.join(lines)}")
-    click.echo("\nFingerprints:")
-    for label, fingerprint in text.describe_fingerprints():
-        click.echo(f"  {label}: {fingerprint}")
+    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})")
 
 
 def create_progress_printer() -> ProgressCallback:

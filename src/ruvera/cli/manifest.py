@@ -24,11 +24,13 @@ from ruvera.cli.client_support import (
 from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.path_types import EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.decision_rules import Rules
+from ruvera.election.explanation import format_paragraph
 from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
-from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
-from ruvera.election.result import describe_majority
+from ruvera.election.manifest import MANIFEST_FILE, MAX_SLOT_COUNT, Manifest, encode_manifest
+from ruvera.election.question import Question, Wording
 from ruvera.election.roll import ROLL_FILE, open_verified_roll
+from ruvera.election.rule_text import describe_choice_limits, describe_majority
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
 from ruvera.text.time_format import load_time_zone
@@ -108,29 +110,51 @@ def show_manifest(manifest: Manifest) -> None:
 def _describe_role(rules: Rules, option: int) -> str:
     if option in rules.uncounted_options:
         return "counts only as turnout"
-    if rules.required_fraction is None:
-        return "can win"
-    return "for the motion" if option == rules.motion_option else "counts against the motion"
+    if rules.is_motion:
+        return "for the motion" if option == rules.motion_option else "counts against the motion"
+    if option in rules.abstention_options:
+        return "blank"
+    return "a vote that elects nobody" if option == rules.none_option else "can win"
+
+
+def _print_wording(label: str, wording: Wording, rules: Rules) -> None:
+    language = f" [{wording.language}]" if wording.language else ""
+    print_line(f"{label}{language}: {wording.text}")
+    for paragraph in wording.explanation:
+        print_line(f"  {format_paragraph(paragraph)}")
+    for index, option in enumerate(wording.options):
+        print_line(f"  - {option} ({_describe_role(rules, index)})")
+
+
+def _print_question(label: str, question: Question, roll_size: int) -> None:
+    for wording in (question, *question.translations):
+        _print_wording(label, wording, question.rules)
+    if not question.is_single_choice:
+        labels = (repr(question.options[option]) for option in question.exclusive_options)
+        alternatives = "".join(f", or only {label}" for label in labels)
+        print_line(f"  Answer: {describe_choice_limits(question)}{alternatives}")
+    if question.shuffled_options:
+        click.echo("  Order: the candidates are shuffled for each member")
+    print_line(f"  Majority: {describe_majority(question)}")
+    quorum = question.rules.compute_quorum(roll_size)
+    click.echo(
+        f"  Quorum: {format_count(quorum, 'ballot')} of {roll_size:,} members "
+        f"({quorum / roll_size:.1%})"
+    )
 
 
 def _print_manifest(manifest: Manifest) -> None:
     if manifest.organization:
         print_line(f"Organization: {manifest.organization}")
-    print_line(f"Question: {manifest.questions[0].text}")
-    for index, option in enumerate(manifest.options):
-        print_line(f"  - {option} ({_describe_role(manifest.questions[0].rules, index)})")
+    for number, question in enumerate(manifest.questions, 1):
+        label = "Question" if len(manifest.questions) == 1 else f"Question {number}"
+        _print_question(label, question, manifest.roll_size)
+    click.echo(f"Ballot size: {manifest.slot_count} of {MAX_SLOT_COUNT} slots")
     time_zone = load_time_zone(manifest.time_zone)
     click.echo(f"Opens:  {format_time(manifest.opens_at_s, time_zone)}")
     click.echo(f"Closes: {format_time(manifest.closes_at_s, time_zone)}")
     deadline = format_time(manifest.closes_at_s + manifest.grace_s, time_zone)
     click.echo(f"Grace: {manifest.grace_s:g} s, so the legal deadline is {deadline}")
-    print_line(f"Majority: {describe_majority(manifest)}")
-    quorum = manifest.questions[0].rules.quorum_ballot_count
-    fraction = quorum / manifest.roll_size
-    click.echo(
-        f"Quorum: {format_count(quorum, 'ballot')} of {manifest.roll_size:,} members "
-        f"({fraction:.1%})"
-    )
     for line in describe_tolerated_losses(manifest):
         print_line(line)
     for server in manifest.servers:

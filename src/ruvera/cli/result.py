@@ -14,9 +14,9 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
 )
+from ruvera.cli.result_output import print_question_results
 from ruvera.client.api import ApiClient, ApiError, verify_result
 from ruvera.election.manifest import Manifest
-from ruvera.election.result import compute_vote_percentages
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.text.time_format import load_time_zone
 
@@ -38,18 +38,12 @@ def show_result(
     if use_json:
         print_json(result)
         return
-    print_line(result.question)
-    label_width = max(map(len, result.options))
-    percentages = compute_vote_percentages(manifest.questions[0].rules, result, 1)
-    for index, option in enumerate(result.options):
-        percentage = f" {percentages[index]:6f}%" if index in percentages else ""
-        print_line(f"  {option:{label_width}} {result.counts[index]:10,}{percentage}")
+    print_question_results(manifest.questions, result)
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
     if result.grace_ended_at_s is not None:
         end = format_time(result.grace_ended_at_s, load_time_zone(manifest.time_zone))
         print_line(f"Grace: ended {end}")
         print_line(f"Ballots in groups formed after the closing time: {result.grace_ballot_count}")
-    print_line(result.outcome.summary)
 
 
 async def _fetch_result(
@@ -88,7 +82,7 @@ async def _compare_results(manifest: Manifest) -> ResultResponse:
         raise RuveraError("no server reported a result")
     if len(names_by_result) > 1:
         reports = (
-            f"{list(result.counts)} on {', '.join(sorted(names))}"
+            f"{list(result.counts or map(list, result.tally.counts))} on {', '.join(sorted(names))}"
             for result, names in names_by_result.items()
         )
         raise VerificationError(f"the servers report different results: {'; '.join(reports)}")

@@ -19,7 +19,8 @@ from ruvera.cli.client_support import (
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.election.result import compute_turnout_percentage
+from ruvera.election.percentages import compute_turnout_percentage
+from ruvera.election.rule_text import describe_quorums, format_question_prefix
 from ruvera.text.count_format import format_count
 from ruvera.text.time_format import load_time_zone
 
@@ -56,7 +57,8 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
 
 
 def _print_election(manifest: Manifest, status: StatusResponse) -> None:
-    print_line(manifest.questions[0].text)
+    for index, question in enumerate(manifest.questions):
+        print_line(format_question_prefix(index, len(manifest.questions)) + question.heading)
     print_line(f"Phase:    {_describe_phase(status)}")
     zone = load_time_zone(manifest.time_zone)
     opening, closing = format_time(manifest.opens_at_s, zone), format_time(status.closes_at_s, zone)
@@ -74,10 +76,11 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
         percent = compute_turnout_percentage(
-            manifest.questions[0].rules, status.ballot_count, member_count, 1
+            manifest.questions, status.ballot_count, member_count, 1
         )
-        quorum = manifest.questions[0].rules.compute_quorum(member_count)
-        suffix = f"; a decision needs {quorum:,}" if quorum else ""
+        suffix = ""
+        if any(question.rules.quorum_fraction for question in manifest.questions):
+            suffix = f"; a decision needs {describe_quorums(manifest.questions, member_count)}"
         print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
         print_line(f"Amended:  {', '.join(counts)}")

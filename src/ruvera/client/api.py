@@ -225,7 +225,7 @@ class ApiClient:
     async def get_result(self) -> ElectionResult:
         """Return the result. Raises ApiError before decryption. Only the record proves counts."""
         response = await self.get_result_response()
-        return build_result(self._manifest, response.counts, response.member_count)
+        return build_result(self._manifest, response.tally, response.member_count)
 
     async def get_result_response(self) -> ResultResponse:
         """Return the result of `get_result`, with the end of the grace and its ballot count."""
@@ -463,7 +463,7 @@ class ApiClient:
 
 def verify_result(manifest: Manifest, result: ResultResponse) -> None:
     """Verify that every derived field of `result` follows from `manifest` and its counts."""
-    expected = build_result(manifest, result.counts, result.member_count)
+    expected = build_result(manifest, result.tally, result.member_count)
     if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
         raise VerificationError("the result does not follow from the manifest and counts")
 

@@ -9,86 +9,80 @@ import msgspec
 from ruvera.errors import InputError
 
 MAX_DENOMINATOR = 10**18
+HALF = Fraction(1, 2)
 
 
-class MajorityRule(Enum):
-    """What the winning option needs. Only ABSOLUTE counts blank ballots."""
+class VoteBase(Enum):
+    """The denominator of a question's shares. VOTES are the ballots whose answer is not blank."""
 
-    SIMPLE = "simple"
-    ABSOLUTE = "absolute"
-    TWO_THIRDS = "two-thirds"
-    THREE_QUARTERS = "three-quarters"
-    FRACTION = "fraction"
-    PLURALITY = "plurality"
-
-
-_NAMED_FRACTIONS = {
-    MajorityRule.SIMPLE: Fraction(1, 2),
-    MajorityRule.ABSOLUTE: Fraction(1, 2),
-    MajorityRule.TWO_THIRDS: Fraction(2, 3),
-    MajorityRule.THREE_QUARTERS: Fraction(3, 4),
-}
-
-
-class TieRule(Enum):
-    """What exactly half of the votes means for a motion."""
-
-    REJECT = "reject"
-    PASS = "pass"
+    VOTES = "votes"
+    BALLOTS = "ballots"
+    MEMBERS = "members"
 
 
 class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """How counts become an outcome. `motion_option` approves the motion; PLURALITY ignores it.
+    """A motion, which `motion_option` approves, or else a choice of `seats` winners.
 
-    A fraction is (numerator, denominator). Only the rule FRACTION has a `majority_fraction`.
-    `quorum_ballot_count` is the quorum of the unamended roll. `abstention_options` count as
-    `blank_option` does. If `is_of_all_members`, the fraction is of the electorate.
+    The motion or a winner needs one vote at least, and `required_fraction` of `base`, or more than
+    that if `is_strict`. A fraction is (numerator, denominator). `abstention_options` are blank
+    answers. `none_option` is a vote that elects nobody. `quorum_fraction` is of the electorate.
     """
 
-    majority: MajorityRule = MajorityRule.PLURALITY
-    motion_option: int = 0
-    blank_option: int | None = None
-    quorum_ballot_count: int = 0
-    tie: TieRule = TieRule.REJECT
-    majority_fraction: tuple[int, int] | None = None
-    quorum_fraction: tuple[int, int] | None = None
+    motion_option: int | None = None
+    seats: int = 1
+    required_fraction: tuple[int, int] | None = None
+    is_strict: bool = False
+    base: VoteBase = VoteBase.VOTES
     abstention_options: tuple[int, ...] = ()
-    is_of_all_members: bool = False
+    none_option: int | None = None
+    quorum_fraction: tuple[int, int] | None = None
 
     def __post_init__(self) -> None:
-        if (self.majority is MajorityRule.FRACTION) != (self.majority_fraction is not None):
-            raise InputError('majority_fraction must be set exactly if majority is "fraction"')
-        if self.is_of_all_members and self.majority is not MajorityRule.FRACTION:
-            raise InputError('is_of_all_members needs majority "fraction"')
-        for name in ("majority_fraction", "quorum_fraction"):
+        for name in ("required_fraction", "quorum_fraction"):
             numerator, denominator = getattr(self, name) or (1, 1)
-            if not 0 < numerator <= denominator <= MAX_DENOMINATOR:
+            is_reduced = math.gcd(numerator, denominator) == 1
+            if not (is_reduced and 0 < numerator <= denominator <= MAX_DENOMINATOR):
                 raise InputError(
-                    f"{name} is {numerator}/{denominator}, expected over 0 and up to 1, with a "
-                    f"denominator of at most {MAX_DENOMINATOR}"
+                    f"{name} is {numerator}/{denominator}, expected over 0 and up to 1, in lowest "
+                    f"terms, with a denominator of at most {MAX_DENOMINATOR}"
                 )
+        if self.is_strict and self.threshold in (None, 1):
+            raise InputError("is_strict needs a required_fraction below 1")
+        if self.is_motion and (
+            self.threshold is None or self.seats != 1 or self.none_option is not None
+        ):
+            raise InputError("a motion needs a required_fraction, one seat and no none_option")
 
     @property
-    def required_fraction(self) -> Fraction | None:
-        """The fraction of the votes that the motion needs, or None for PLURALITY."""
-        if self.majority_fraction is not None:
-            return Fraction(*self.majority_fraction)
-        return _NAMED_FRACTIONS.get(self.majority)
+    def is_motion(self) -> bool:
+        """Whether the outcome is that a motion passes or is rejected."""
+        return self.motion_option is not None
 
     @property
-    def blank_options(self) -> tuple[int, ...]:
-        """The options that are neither for nor against."""
-        blank_options = () if self.blank_option is None else (self.blank_option,)
-        return (*self.abstention_options, *blank_options)
+    def threshold(self) -> Fraction | None:
+        """The value of `required_fraction`."""
+        return None if self.required_fraction is None else Fraction(*self.required_fraction)
+
+    @property
+    def has_tie_rule(self) -> bool:
+        """Whether equal votes for and against a motion are exactly at its threshold."""
+        return self.is_motion and self.threshold == HALF and self.base is VoteBase.VOTES
+
+    @property
+    def non_candidate_options(self) -> tuple[int, ...]:
+        """The blank answers and `none_option`."""
+        return self.abstention_options + (() if self.none_option is None else (self.none_option,))
 
     @property
     def uncounted_options(self) -> tuple[int, ...]:
         """The options that count only as turnout."""
-        are_blanks_counted = self.is_of_all_members or self.majority is MajorityRule.ABSOLUTE
-        return () if are_blanks_counted else self.blank_options
+        return self.abstention_options if self.base is VoteBase.VOTES else ()
+
+    def compute_required_count(self, base_count: int) -> int:
+        """Return the votes that the motion or a winner needs, if `base` has `base_count`."""
+        share = (self.threshold or 0) * base_count
+        return max(math.floor(share) + 1 if self.is_strict else math.ceil(share), 1)
 
     def compute_quorum(self, member_count: int) -> int:
         """Return the ballots that a decision needs in an electorate of `member_count`."""
-        if self.quorum_fraction is None:
-            return self.quorum_ballot_count
-        return math.ceil(Fraction(*self.quorum_fraction) * member_count)
+        return math.ceil(Fraction(*(self.quorum_fraction or (0, 1))) * member_count)

@@ -5,11 +5,12 @@ import unicodedata
 
 import msgspec
 
-from ruvera.election.decision_rules import Rules
+from ruvera.election.decision_rules import Rules, VoteBase
 from ruvera.election.explanation import Explanation
 from ruvera.errors import InputError
 
 MIN_OPTION_COUNT = 2
+MAX_HEADING_LENGTH = 300
 _LANGUAGE_PATTERN = re.compile(r"[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}")
 
 # For each question, the indexes of the selected options, in ascending order.
@@ -23,6 +24,12 @@ class Wording(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     text: str
     options: tuple[str, ...]
     explanation: Explanation = ()
+
+    @property
+    def heading(self) -> str:
+        """The first line of `text`, shortened to MAX_HEADING_LENGTH."""
+        line = self.text.strip().partition("\n")[0]
+        return line if len(line) <= MAX_HEADING_LENGTH else f"{line[:MAX_HEADING_LENGTH]}…"
 
     def __post_init__(self) -> None:
         if self.language and not _LANGUAGE_PATTERN.fullmatch(self.language):
@@ -57,18 +64,11 @@ class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        option_count = len(self.options)
         self._validate_translations()
         self._validate_option_indexes("exclusive_options", self.exclusive_options)
         self._validate_option_indexes("shuffled_options", self.shuffled_options)
         self._validate_choice_limits()
-        if not 0 <= self.rules.motion_option < option_count:
-            raise InputError(f"motion_option {self.rules.motion_option} is not an option index")
-        for option in self.rules.blank_options:
-            if not 0 <= option < option_count or option == self.rules.motion_option:
-                raise InputError(
-                    f"blank_option {option} must be an option index other than motion_option"
-                )
+        self._validate_rules()
 
     @property
     def is_single_choice(self) -> bool:
@@ -100,7 +100,7 @@ class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 )
 
     def _validate_option_indexes(self, field_name: str, indexes: tuple[int, ...]) -> None:
-        if list(indexes) != [index for index in range(len(self.options)) if index in indexes]:
+        if list(indexes) != sorted(set(indexes).intersection(range(len(self.options)))):
             raise InputError(
                 f"{field_name} is {list(indexes)}, expected option indexes in ascending order"
             )
@@ -111,6 +111,34 @@ class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise InputError(f"max_choices is {self.max_choices}, expected 1 to {choice_count}")
         if not 0 <= self.min_choices <= self.max_choices:
             raise InputError(f"min_choices is {self.min_choices}, expected 0 to {self.max_choices}")
+
+    def _validate_rules(self) -> None:
+        rules = self.rules
+        role_options = list(rules.non_candidate_options)
+        if rules.motion_option is not None:
+            role_options.append(rules.motion_option)
+            if not self.is_single_choice:
+                raise InputError("a motion needs min_choices and max_choices of 1")
+        if len(set(role_options).intersection(range(len(self.options)))) != len(role_options):
+            raise InputError(
+                f"abstention_options, none_option and motion_option are {role_options}, expected "
+                "distinct option indexes"
+            )
+        candidate_count = len(self.options) - len(rules.non_candidate_options)
+        if not 1 <= rules.seats <= candidate_count:
+            raise InputError(
+                f"seats is {rules.seats}, expected 1 to {candidate_count}, the number of candidates"
+            )
+        # With several choices on a ballot, the counts alone must still give the number of blanks.
+        if self.max_choices > 1 and not set(role_options) <= set(self.exclusive_options):
+            raise InputError("abstention_options and none_option must be in exclusive_options")
+        needs_vote_count = rules.threshold is not None and rules.base is VoteBase.VOTES
+        if self.max_choices > 1 and self.min_choices == 0 and needs_vote_count:
+            raise InputError(
+                "with min_choices = 0 and several choices, empty answers cannot be counted, so a "
+                "share of the votes has no denominator; write min_choices = 1 and a blank_option, "
+                'or a share such as "more than half of all ballots"'
+            )
 
 
 def normalize_label(label: str) -> str:

@@ -25,7 +25,7 @@ from ruvera.election.entries import SubtotalCommitted, decode_entry, decode_verd
 from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.record_lines import EvidenceLine, build_ledger_line
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from ruvera.election.roll import ROLL_FILE, Roll
 from ruvera.errors import VerificationError
 
@@ -76,13 +76,13 @@ async def generate_record(
     manifest: Manifest,
     roll: Roll,
     checkpoint: Checkpoint,
-    counts: Sequence[int] | None,
+    tally: Tally | None,
     source: RecordSource,
     max_buffered_count: int = _MAX_PENDING_FETCHES,
 ) -> AsyncGenerator[RecordChunk, None]:
-    """Yield the whole record. `checkpoint` must cover the decryption of `counts`.
+    """Yield the whole record. `checkpoint` must cover the decryption of `tally`.
 
-    Without `counts` there is no result file. Such a record serves to locate a forgery.
+    Without `tally` there is no result file. Such a record serves to locate a forgery.
     While one subtotal's evidence is awaited, that of `max_buffered_count` later ones is fetched.
     """
     yield RecordChunk(MANIFEST_FILE, encode_manifest(manifest))
@@ -101,8 +101,8 @@ async def generate_record(
     async with aclosing(evidence_lines):
         async for line in evidence_lines:
             yield RecordChunk(EVIDENCE_FILE, line)
-    if counts is not None:
-        result = build_result(manifest, counts, amendments.member_count)
+    if tally is not None:
+        result = build_result(manifest, tally, amendments.member_count)
         yield RecordChunk(RESULT_FILE, encode_json_document(result))
 
 

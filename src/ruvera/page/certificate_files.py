@@ -8,18 +8,22 @@ from string import Template
 
 from ruvera.audit.certificate import ResultCertificate
 from ruvera.election.files import encode_json_document
-from ruvera.election.result import compute_vote_percentages
+from ruvera.election.outcome import QuestionResult
+from ruvera.election.percentages import compute_vote_percentages
+from ruvera.election.question import Question
+from ruvera.election.rule_text import format_question_prefix
 from ruvera.page.certificate_text import PERCENTAGE_DECIMAL_COUNT, CertificateText
+from ruvera.page.result_messages import (
+    build_decision_message,
+    list_figure_messages,
+    list_rule_messages,
+)
 from ruvera.page.translation import Translation, complete_translations
 
 CERTIFICATE_PAGE_FILE = "certificate.html"
-# A longer question follows in full at the end, so that the first page has the result.
-_MAX_HEADING_LENGTH = 300
+_COLUMN_KEYS = ("certificate.option", "certificate.ballots", "certificate.percentage")
 _LABEL_KEYS = {
     "title": "certificate.title",
-    "option_label": "certificate.option",
-    "count_label": "certificate.ballots",
-    "percentage_label": "certificate.percentage",
     "conduct_title": "certificate.conduct",
     "fingerprints_title": "certificate.fingerprints",
     "date_label": "certificate.date",
@@ -47,46 +51,80 @@ def write_certificate(
 
 
 def _render_page(text: CertificateText, navigation: str) -> str:
-    certificate, question = text.certificate, text.certificate.result.question.strip()
-    heading = question.partition("\n")[0]
-    if len(heading) > _MAX_HEADING_LENGTH:
-        heading = heading[:_MAX_HEADING_LENGTH] + "…"
-    full_question = (
-        f"<h2>{escape(text.translate('site.question'))}</h2>\n"
-        f'<p class="full-question" dir="auto">{escape(question)}</p>'
-    )
+    certificate, result = text.certificate, text.certificate.result
+    headings, full_questions = [], []
+    for index, question in enumerate(certificate.questions):
+        wording = question.get_wording(text.translation.language)
+        prefix = format_question_prefix(index, len(certificate.questions))
+        headings.append(prefix + wording.heading)
+        # A longer question follows in full after the results.
+        if wording.heading != (full_text := wording.text.strip()):
+            full_questions.append(
+                f"<h2>{prefix}{escape(text.translate('site.question'))}</h2>\n"
+                f'<p class="full-question" dir="auto">{escape(full_text)}</p>'
+            )
     warning = text.describe_unverified_ballots()
     fingerprints = [(label, [value]) for label, value in text.describe_fingerprints()]
     plain_fields = {name: text.translate(key) for name, key in _LABEL_KEYS.items()} | {
         "language": text.translation.language,
         "direction": text.translation.direction,
         "organization": certificate.organization,
-        "heading": heading,
-        "decision": text.describe_decision(),
-        "figure": text.describe_figure(),
+        "first_heading": headings[0] + (" …" if len(headings) > 1 else ""),
+        "turnout": text.translate(
+            "turnout.count", count=result.ballot_count, total=result.member_count
+        ),
         "method": text.translate("certificate.method", count=certificate.server_count),
-        "manifest_digest": certificate.result.manifest_digest,
+        "manifest_digest": result.manifest_digest,
     }
     template = (files("ruvera.page") / CERTIFICATE_PAGE_FILE).read_text(encoding="utf-8")
     return Template(template).substitute(
         {name: escape(value) for name, value in plain_fields.items()},
         navigation=navigation,
         warning=f'<p class="warning">{escape(warning)}</p>' if warning else "",
-        counts=_render_counts(text),
+        questions="\n".join(
+            _render_question(text, *item)
+            for item in zip(headings, certificate.questions, result.questions, strict=True)
+        ),
         conduct=_render_definitions(text.describe_conduct()),
         fingerprints=_render_definitions(fingerprints),
-        full_question="" if heading == question else full_question,
+        full_questions="\n".join(full_questions),
     )
 
 
-def _render_counts(text: CertificateText) -> str:
-    result, rules = text.certificate.result, text.certificate.rules
+def _render_question(
+    text: CertificateText, heading: str, question: Question, result: QuestionResult
+) -> str:
+    arguments = question, question.get_wording(text.translation.language).options, result
+    decision = text.translate_messages([build_decision_message(*arguments)])
+    quorum = text.translate("certificate.ballot_count", count=result.quorum_ballot_count)
+    rule = text.translate_messages(list_rule_messages(*arguments))
+    if result.quorum_ballot_count:
+        rule += f" {text.translate('certificate.quorum')}: {quorum}."
+    columns = "".join(f'<th scope="col">{escape(text.translate(key))}</th>' for key in _COLUMN_KEYS)
+    return (
+        f'<section>\n<h2 dir="auto">{escape(heading)}</h2>\n'
+        f'<div class="outcome">\n<p><strong>{escape(decision)}</strong></p>\n'
+        f"<p>{escape(text.translate_messages(list_figure_messages(*arguments)))}</p>\n"
+        f"<p>{escape(rule)}</p>\n</div>\n"
+        f"<table>\n<thead><tr>{columns}</tr></thead>\n"
+        f"<tbody>\n{_render_counts(text, *arguments)}\n</tbody>\n</table>\n</section>"
+    )
+
+
+def _render_counts(
+    text: CertificateText, question: Question, labels: Sequence[str], result: QuestionResult
+) -> str:
+    rules, outcome = question.rules, result.outcome
     percentages = compute_vote_percentages(rules, result, PERCENTAGE_DECIMAL_COUNT)
+    remark_keys = dict.fromkeys(rules.abstention_options, "certificate.blank")
+    if rules.seats > 1:
+        remark_keys |= dict.fromkeys(outcome.winning_options, "result.option.elected")
+        remark_keys |= dict.fromkeys(outcome.tied_options, "result.option.tied")
     rows = []
-    for index, (option, count) in enumerate(zip(result.options, result.counts, strict=True)):
+    for index, (option, count) in enumerate(zip(labels, result.counts, strict=True)):
         label = f"<bdi>{escape(option)}</bdi>"
-        if index in rules.blank_options:
-            label += f" ({escape(text.translate('certificate.blank'))})"
+        if index in remark_keys:
+            label += f" ({escape(text.translate(remark_keys[index]))})"
         percentage = text.format_percentage(percentages[index]) if index in percentages else ""
         cells = f"<td>{text.format_count(count)}</td><td>{percentage}</td>"
         rows.append(f'<tr><th scope="row">{label}</th>{cells}</tr>')

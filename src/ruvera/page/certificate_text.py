@@ -8,14 +8,13 @@ from babel import Locale, UnknownLocaleError
 from babel.numbers import format_decimal, format_percent
 
 from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
-from ruvera.election.decision_rules import MajorityRule, Rules
-from ruvera.election.result import Decision, compute_required_votes, compute_turnout_percentage
+from ruvera.election.percentages import compute_turnout_percentage
+from ruvera.page.result_messages import Message
 from ruvera.page.translation import Translation, format_message
 from ruvera.text.time_format import format_time, load_time_zone
 
 PERCENTAGE_DECIMAL_COUNT = 2
 _MAX_LISTED_SUBTOTALS = 20
-_RULE_NAMES = {"1/2": "simple", "2/3": "two-thirds", "3/4": "three-quarters", "1": "unanimous"}
 
 
 class CertificateText:
@@ -54,35 +53,9 @@ class CertificateText:
         pattern = self._locale.percent_formats[None].pattern.replace("0", f"0.{zeros}")
         return format_percent(percentage / 100, pattern, self._locale)
 
-    def describe_decision(self) -> str:
-        """Return the decision as a heading."""
-        result = self.certificate.result
-        option = result.options[result.outcome.winning_option or 0]
-        return self.translate(f"result.{result.outcome.decision.value}", option=option)
-
-    def describe_figure(self) -> str:
-        """Return the counts that decide, and the count that was needed."""
-        result, rules = self.certificate.result, self.certificate.rules
-        figure = result.deciding_figure
-        if figure is None or result.outcome.decision is Decision.NO_QUORUM:
-            turnout = self.translate(
-                "turnout.count", count=result.ballot_count, total=result.member_count or 0
-            )
-            quorum = self.translate("turnout.quorum_missing", quorum=rules.quorum_ballot_count)
-            return f"{turnout} {quorum}"
-        sentences = [
-            self.translate(
-                "result.figure",
-                option=result.options[option],
-                count=figure.count,
-                total=figure.vote_count,
-            )
-            for option in figure.options
-        ]
-        if rules.required_fraction is not None:
-            count = compute_required_votes(rules, figure.vote_count)
-            sentences.append(self.translate("result.required", count=count))
-        return " ".join(sentences)
+    def translate_messages(self, messages: Iterable[Message]) -> str:
+        """Return `messages` as consecutive sentences."""
+        return " ".join(self.translate(key, **values) for key, values in messages)
 
     def describe_unverified_ballots(self) -> str | None:
         """Return the warning about subtotals without evidence, if there are any."""
@@ -98,12 +71,14 @@ class CertificateText:
         )
 
     def describe_conduct(self) -> list[tuple[str, list[str]]]:
-        """Return the labelled lines on the rule, the electorate, the times and the incidents."""
+        """Return the labelled lines on the electorate, the times and the incidents."""
         certificate, translate = self.certificate, self.translate
-        result, rules = certificate.result, certificate.rules
-        member_count = result.member_count or 0
+        result = certificate.result
         turnout = compute_turnout_percentage(
-            rules, result.ballot_count, member_count, PERCENTAGE_DECIMAL_COUNT
+            certificate.questions,
+            result.ballot_count,
+            result.member_count,
+            PERCENTAGE_DECIMAL_COUNT,
         )
         closing_times = [self._isolate(self._format_time(certificate.closes_at_s))]
         if certificate.closes_at_s != certificate.original_closes_at_s:
@@ -118,11 +93,10 @@ class CertificateText:
             ]
             outages = self._list_or_none(map(self._describe_outage, certificate.outages))
         lines_by_key = {
-            "majority": [self._describe_rule()],
             "electorate": [
                 translate(
                     "certificate.electorate.count",
-                    count=member_count,
+                    count=result.member_count,
                     original=certificate.roll_size,
                 )
             ],
@@ -130,7 +104,6 @@ class CertificateText:
                 f"{translate('certificate.ballot_count', count=result.ballot_count)} "
                 f"({self.format_percentage(turnout)})"
             ],
-            "quorum": [translate("certificate.ballot_count", count=rules.quorum_ballot_count)],
             "opened": [self._isolate(self._format_time(certificate.opens_at_s))],
             "closed": closing_times,
             "grace": grace,
@@ -168,14 +141,6 @@ class CertificateText:
             ),
         ]
 
-    def _describe_rule(self) -> str:
-        rules = self.certificate.rules
-        fraction = str(rules.required_fraction)
-        text = self.translate(f"result.rule.{_get_rule_name(rules)}", fraction=fraction)
-        if fraction == "1/2":
-            text += " " + self.translate(f"result.tie.{rules.tie.value}")
-        return text
-
     def _describe_outage(self, outage: CertifiedOutage) -> str:
         return self.translate(
             "certificate.outage",
@@ -192,11 +157,3 @@ class CertificateText:
 
     def _list_or_none(self, lines: Iterable[str]) -> list[str]:
         return list(lines) or [self.translate("certificate.none")]
-
-
-def _get_rule_name(rules: Rules) -> str:
-    if rules.is_of_all_members:
-        return "members"
-    if rules.majority is MajorityRule.FRACTION:
-        return _RULE_NAMES.get(str(rules.required_fraction), "fraction")
-    return str(rules.majority.value)

@@ -13,7 +13,7 @@ from string import Template
 import msgspec
 
 from ruvera.crypto.group import Point
-from ruvera.election.decision_rules import MajorityRule, Rules
+from ruvera.election.decision_rules import Rules
 from ruvera.election.files import read_bounded_file
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.question import Question, Wording
@@ -121,19 +121,20 @@ def _describe_question(question: Question) -> dict[str, object]:
         "maxChoices": question.max_choices,
         "exclusiveOptions": question.exclusive_options,
         "shuffledOptions": question.shuffled_options,
-        "rules": _describe_rules(question.rules),
+        "rules": describe_rules(question.rules),
     }
 
 
-def _describe_rules(rules: Rules) -> dict[str, object]:
-    fraction = rules.required_fraction
+def describe_rules(rules: Rules) -> dict[str, object]:
+    """Return `rules` as web/src/election/rules.ts reads them."""
     return {
-        "requiredFraction": fraction and list(map(str, fraction.as_integer_ratio())),
-        "areBlanksCounted": rules.majority is MajorityRule.ABSOLUTE,
+        "isMotion": rules.is_motion,
+        "seats": rules.seats,
+        "requiredFraction": rules.required_fraction and list(map(str, rules.required_fraction)),
+        "isStrict": rules.is_strict,
+        "base": rules.base,
         "uncountedOptions": rules.uncounted_options,
-        "isOfAllMembers": rules.is_of_all_members,
-        "tie": rules.tie,
-        "quorumBallotCount": rules.quorum_ballot_count,
+        "noneOption": rules.none_option,
         "quorumFraction": rules.quorum_fraction and list(map(str, rules.quorum_fraction)),
     }
 

@@ -22,7 +22,7 @@ from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.record import generate_archive, generate_record
-from ruvera.election.result import build_result
+from ruvera.election.result import Tally, build_result
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
@@ -198,8 +198,8 @@ class _Handlers:
         raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
 
     async def get_result(self, _: web.Request) -> web.Response:
-        counts, state = await self._fetch_counts(), self._node.context.state
-        result = build_result(self._manifest, counts, state.amendments.member_count)
+        tally, state = await self._fetch_tally(), self._node.context.state
+        result = build_result(self._manifest, tally, state.amendments.member_count)
         response = ResultResponse(
             **msgspec.structs.asdict(result),
             grace_ended_at_s=state.grace_ended_at_s,
@@ -208,11 +208,11 @@ class _Handlers:
         return build_json_response(response)
 
     async def get_record(self, _: web.Request) -> Download:
-        counts, checkpoint = await self._fetch_counts(), self._get_checkpoint()
+        tally, checkpoint = await self._fetch_tally(), self._get_checkpoint()
         if self._record_slots.locked():
             raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
         source = NodeRecordSource(self._node, self._evidence_reader)
-        record = generate_record(self._manifest, self._roll, checkpoint, counts, source)
+        record = generate_record(self._manifest, self._roll, checkpoint, tally, source)
         chunks = self._hold_record_slot(generate_archive(record))
         return Download("record.zip", "application/zip", chunks)
 
@@ -238,15 +238,15 @@ class _Handlers:
             raise self._reader.build_error(409, "not_available", "the ledger has no checkpoint yet")
         return checkpoint
 
-    async def _fetch_counts(self) -> tuple[int, ...]:
-        counts = self._reader.get_ready_state().counts
+    async def _fetch_tally(self) -> Tally:
+        state = self._reader.get_ready_state()
         # No unknown commit can bring the closing time forward.
-        if counts is None and self._node.clock.get_time_until_close_s() <= 0:
-            counts = (await self._reader.fetch_state()).counts
-        if counts is None:
+        if state.counts is None and self._node.clock.get_time_until_close_s() <= 0:
+            state = await self._reader.fetch_state()
+        if state.counts is None:
             message = "there is no result until the election is closed and its total is decrypted"
             raise self._reader.build_error(409, "not_available", message)
-        return counts
+        return Tally(state.ballot_count, (state.counts,))
 
     async def _wait_until_voter_is_current(self, voter_index: int) -> None:
         """Only a recovery changes the key or the receipt of a counted voter."""

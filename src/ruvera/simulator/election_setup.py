@@ -13,7 +13,7 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import SECRET_SIZE, Credential
-from ruvera.election.decision_rules import MajorityRule, Rules
+from ruvera.election.decision_rules import Rules
 from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
@@ -85,7 +85,7 @@ def _build_question(option_count: int) -> Question:
         return Question(
             text="Should the federation install solar panels on its buildings?",
             options=("No", "Yes"),
-            rules=Rules(majority=MajorityRule.SIMPLE, motion_option=1),
+            rules=Rules(motion_option=1, required_fraction=(1, 2), is_strict=True),
         )
     options = tuple(f"Plan {number}" for number in range(1, option_count + 1))
     return Question(text="Which plan should the federation adopt?", options=options)

@@ -220,7 +220,7 @@ async def _check_record(
         verification = await asyncio.to_thread(verify_record, record_directory)
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]
-    counts = list(verification.result.counts)
+    counts = list(verification.result.counts or ())
     with open_record(record_directory) as record:
         violations = list(check_decryption_order(record.read_lines(LEDGER_FILE, LedgerLine)))
     return violations + [

@@ -51,20 +51,28 @@ export const Turnout = z.object({
 });
 export type Turnout = z.output<typeof Turnout>;
 
-export const Result = z.object({
-  manifest_digest: z.string(),
+const QuestionResult = z.object({
   counts: z.array(Index),
-  member_count: Index,
+  quorum_ballot_count: Index,
   outcome: z.object({
-    decision: z.enum(["passed", "rejected", "decided", "tied", "no_quorum"]),
-    winning_option: z.nullable(Index),
+    decision: z.enum(["passed", "rejected", "decided", "tied", "no_winner", "no_quorum"]),
+    winning_options: z.array(Index),
+    tied_options: z.array(Index),
   }),
   deciding_figure: z.object({
     options: z.array(Index),
     count: Index,
     vote_count: Index,
     is_tie: z.boolean(),
+    required_count: Index,
   }),
+});
+export type QuestionResult = z.output<typeof QuestionResult>;
+
+export const Result = z.object({
+  manifest_digest: z.string(),
+  member_count: Index,
+  questions: z.array(QuestionResult),
 });
 export type Result = z.output<typeof Result>;
 

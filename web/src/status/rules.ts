@@ -1,46 +1,23 @@
-/** The thresholds that explain a decision, as `ruvera.election.result` applies them. */
+/** Quorums and percentages, as `ruvera.election.percentages` computes them. */
 
-import type { Rules } from "../election/rules.ts";
-
-export function getRuleName({ requiredFraction, areBlanksCounted, isOfAllMembers }: Rules) {
-  if (isOfAllMembers) return "members";
-  switch (requiredFraction?.join("/")) {
-    case undefined:
-      return "plurality";
-    case "1/2":
-      return areBlanksCounted ? "absolute" : "simple";
-    case "2/3":
-      return "two-thirds";
-    case "3/4":
-      return "three-quarters";
-    case "1/1":
-      return "unanimous";
-    default:
-      return "fraction";
-  }
-}
-
-/** Returns how many of `voteCount` votes pass the motion, or null for a plurality vote. */
-export function computeRequiredVotes(
-  { requiredFraction, tie }: Rules,
-  voteCount: number,
-): number | null {
-  if (!requiredFraction) return null;
-  if (requiredFraction.join("/") === "1/2" && tie === "reject")
-    return Math.floor(voteCount / 2) + 1;
-  return Math.max(multiplyRoundingUp(requiredFraction, voteCount), 1);
-}
+import type { Fraction, Rules } from "../election/rules.ts";
 
 /** Returns the ballots that a decision needs in an electorate of `memberCount`. */
-export function computeQuorum(
-  { quorumFraction, quorumBallotCount }: Rules,
-  memberCount: number,
-): number {
-  return quorumFraction ? multiplyRoundingUp(quorumFraction, memberCount) : quorumBallotCount;
+export function computeQuorum({ quorumFraction }: Rules, memberCount: number): number {
+  if (!quorumFraction) return 0;
+  const [numerator, denominator] = [BigInt(quorumFraction[0]), BigInt(quorumFraction[1])];
+  return Number((numerator * BigInt(memberCount) + denominator - 1n) / denominator);
+}
+
+/** Returns the turnout, which is below a quorum's percentage only if that quorum is missed. */
+export function roundTurnout(questions: { rules: Rules }[], count: number, memberCount: number) {
+  return questions
+    .map(({ rules }) => roundFraction(count, memberCount, rules.quorumFraction))
+    .reduce((left, right) => (right.decimalCount > left.decimalCount ? right : left));
 }
 
 /** Returns `count / total`, and its decimals in percent, rounded on its side of `threshold`. */
-export function roundFraction(count: number, total: number, threshold: [string, string] | null) {
+export function roundFraction(count: number, total: number, threshold: Fraction | null) {
   const [numerator, denominator] = [BigInt(count), BigInt(total || 1)];
   const compare = (top: bigint, bottom: bigint) =>
     threshold && Math.sign(Number(top * BigInt(threshold[1]) - BigInt(threshold[0]) * bottom));
@@ -53,9 +30,4 @@ export function roundFraction(count: number, total: number, threshold: [string, 
     if (side === 0 ? roundedSide !== -1 : roundedSide === side)
       return { value: Number(units) / Number(scale), decimalCount };
   }
-}
-
-function multiplyRoundingUp(fraction: [string, string], count: number): number {
-  const [numerator, denominator] = [BigInt(fraction[0]), BigInt(fraction[1])];
-  return Number((numerator * BigInt(count) + denominator - 1n) / denominator);
 }

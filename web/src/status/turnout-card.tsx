@@ -1,6 +1,6 @@
 import { manifest } from "../ui/site.ts";
 import { formatCount, formatDateTime, formatPercent, translate } from "../ui/translation.ts";
-import { computeQuorum, roundFraction } from "./rules.ts";
+import { computeQuorum, roundTurnout } from "./rules.ts";
 import type { Turnout } from "../client/api-types.ts";
 
 interface ChartProps {
@@ -10,24 +10,27 @@ interface ChartProps {
 
 export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { memberCount: number }) {
   const count = turnout.ballot_count;
-  const quorum = computeQuorum(manifest.questions[0].rules, memberCount);
+  const quorums = manifest.questions.map(({ rules }) => computeQuorum(rules, memberCount));
+  const distinctQuorums = [...new Set(quorums)].sort((left, right) => left - right);
   return (
     <section class="card">
       <h2>{translate("turnout.title")}</h2>
       <div>
-        <p class="figure">
-          {formatPercent(
-            roundFraction(count, memberCount, manifest.questions[0].rules.quorumFraction),
-          )}
-        </p>
+        <p class="figure">{formatPercent(roundTurnout(manifest.questions, count, memberCount))}</p>
         <p>{translate("turnout.count", { count, total: memberCount })}</p>
-        {quorum > 0 && (
-          <p class="hint">
+        {distinctQuorums.filter(Boolean).map((quorum) => (
+          <p key={quorum} class="hint">
             {translate(count >= quorum ? "turnout.quorum_reached" : "turnout.quorum_missing", {
               quorum,
             })}
+            {distinctQuorums.length > 1 &&
+              ` ${translate("turnout.questions", {
+                numbers: quorums
+                  .flatMap((item, index) => (item === quorum ? index + 1 : []))
+                  .join(", "),
+              })}`}
           </p>
-        )}
+        ))}
       </div>
       {count > 0 && <TurnoutChart turnout={turnout} endS={Math.max(endS, manifest.opensAtS + 1)} />}
     </section>

@@ -5,12 +5,14 @@ import { QUESTION, startSuite } from "../support/election.ts";
 import { createQuestion } from "../support/questions.ts";
 
 const RULES = {
+  isMotion: true,
+  seats: 1,
+  requiredFraction: ["1", "2"],
+  isStrict: false,
+  base: "votes",
   uncountedOptions: [2],
-  isOfAllMembers: false,
-  areBlanksCounted: false,
-  tie: "pass",
-  quorumBallotCount: 20,
-  quorumFraction: null,
+  noneOption: null,
+  quorumFraction: ["1", "20"],
 };
 
 const { browser, election } = await startSuite();
@@ -26,36 +28,43 @@ async function openStatus(page: Page, changes: object): Promise<void> {
   await page.goto(statusUrl);
 }
 
-/** Shows `counts` of three options. Option 1 is the motion or the winner, and option 2 is blank. */
-async function openResult(
-  page: Page,
+/** Returns a question whose option 1 is the motion or the winner, and option 2 is blank. */
+function createDecidedQuestion(
   decision: string,
   counts: readonly [number, number, number],
-  requiredFraction: readonly string[] | null = ["1", "2"],
   ruleChanges: object = {},
+  figureChanges: object = {},
   text = QUESTION,
 ) {
-  const question = createQuestion({ text, options: ["No", "Yes", "Blank"] });
-  await overrideSiteData(page, {
-    questions: [{ ...question, rules: { ...RULES, requiredFraction, ...ruleChanges } }],
-  });
   const [noCount, count] = counts;
+  const figure = { count, vote_count: count + noCount, is_tie: count > 0 && count === noCount };
+  const question = createQuestion({ text, options: ["No", "Yes", "Blank"] });
+  return {
+    question: { ...question, rules: { ...RULES, ...ruleChanges } },
+    result: {
+      counts,
+      quorum_ballot_count: 20,
+      outcome: { decision, winning_options: decision === "rejected" ? [] : [1], tied_options: [] },
+      deciding_figure: { options: [1], required_count: 1, ...figure, ...figureChanges },
+    },
+  };
+}
+
+async function openResults(page: Page, items: { question: object; result: object }[]) {
+  await overrideSiteData(page, { questions: items.map(({ question }) => question) });
   const json = {
     manifest_digest: liveStatus.manifest_digest,
-    counts,
     member_count: 400,
-    outcome: { decision, winning_option: decision === "rejected" ? null : 1 },
-    deciding_figure: {
-      options: [1],
-      count,
-      vote_count: count + noCount,
-      is_tie: count === noCount,
-    },
+    questions: items.map(({ result }) => result),
   };
   await page.route("**/v1/result", async (route) =>
     route.fulfill({ response: await route.fetch(), status: 200, json }),
   );
   await openStatus(page, { phase: "decrypted" });
+}
+
+function openResult(page: Page, ...parameters: Parameters<typeof createDecidedQuestion>) {
+  return openResults(page, [createDecidedQuestion(...parameters)]);
 }
 
 test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {
@@ -191,7 +200,7 @@ test("a server with an expired or not yet valid certificate is not online", asyn
 test("a long question leaves the state and the decision on the first screen", async () => {
   const page = await openDevice(browser);
   const text = "Whereas the roofs are flat, and the sun shines, ".repeat(100);
-  await openResult(page, "passed", [1, 20, 0], ["1", "2"], {}, text);
+  await openResult(page, "passed", [1, 20, 0], {}, {}, text);
   const box = await page.getByText("The motion passed").boundingBox();
   expect(box?.y).toBeLessThan(600);
   await checkScreen(page, "status-long-question");
@@ -201,30 +210,66 @@ test.for([
   [
     "passed",
     [15, 15, 0],
-    ["1", "2"],
-    /has 15 of 30 votes.*On a tie, it passes. The vote is tied.*50.0%/,
+    {},
+    {},
+    /has 15 of 30 votes. The vote is tied.*On a tie, it passes.*50.0%/,
   ],
   [
     "passed",
     [7, 14, 9],
-    ["2", "3"],
-    /has 14 of 21 votes.*two thirds.*needed: 14.*Yes14 \(66.7%\)Blank9A/,
+    { requiredFraction: ["2", "3"] },
+    { required_count: 14 },
+    /has 14 of 21 votes.*needed: 14.*at least 2\/3.*Yes14 \(66.7%\)Blank9A/,
   ],
-  ["rejected", [5, 19, 0], ["4", "5"], /has 19 of 24 votes.*needs 4\/5 of the votes.*needed: 20/],
+  [
+    "rejected",
+    [6, 10, 4],
+    { base: "ballots", isStrict: true, uncountedOptions: [] },
+    { vote_count: 20, required_count: 11 },
+    /^(?!.* tie).*10 of 20 ballots. That is exactly half. Votes needed: 11/,
+  ],
+  [
+    "passed",
+    [0, 22, 0],
+    { base: "members", requiredFraction: ["2", "3"] },
+    { vote_count: 33, required_count: 22 },
+    /has the votes of 22 of 33 members/,
+  ],
+  ["rejected", [0, 0, 0], {}, {}, /^(?!.* tie).*did not passNo vote was cast/],
 ] as const)(
   "explains the decision %s for %j",
-  async ([decision, counts, requiredFraction, pattern]) => {
+  async ([decision, counts, rules, figure, pattern]) => {
     const page = await openDevice(browser);
-    await openResult(page, decision, counts, requiredFraction);
+    await openResult(page, decision, counts, rules, figure);
     expect(await page.locator(".card:has(.counts)").textContent()).toMatch(pattern);
     await checkScreen(page, `status-result-${counts.join("-")}`);
   },
 );
 
+test("shows each question's result and quorum, and a tie for the last seat", async () => {
+  const page = await openDevice(browser);
+  const rules = { isMotion: false, seats: 2, requiredFraction: null, uncountedOptions: [] };
+  const board = createDecidedQuestion("tied", [5, 9, 5], rules);
+  const question = createQuestion({ text: "Board", options: ["Eva", "Kim", "Olof"] });
+  const outcome = { decision: "tied", winning_options: [1], tied_options: [0, 2] };
+  await openResults(page, [
+    createDecidedQuestion("passed", [1, 20, 0], { quorumFraction: ["1", "2"] }),
+    {
+      question: { ...question, rules: board.question.rules },
+      result: { ...board.result, outcome },
+    },
+  ]);
+  expect(await page.locator(".card:has(.counts)").textContent()).toMatch(
+    /motion passed.*2. BoardElected: KimSeats.*undecided: 1. Tied: Eva; Olof.*Kim \(elected\)9/,
+  );
+  await page.getByText("quorum of 200 ballots. Questions to which this applies: 1.").waitFor();
+  await checkScreen(page, "status-several-results");
+});
+
 test("the winning option keeps its direction in a right-to-left page", async () => {
   const page = await openDevice(browser);
   await overrideSiteData(page, {}, { direction: "rtl" });
-  await openResult(page, "decided", [1, 20, 0], null);
+  await openResult(page, "decided", [1, 20, 0], { isMotion: false, requiredFraction: null });
   expect(await page.locator(".figure:dir(rtl) > bdi:dir(ltr)").textContent()).toBe("Yes");
   await checkScreen(page, "status-rtl");
 });
@@ -315,12 +360,6 @@ test.for([
   expect(await page.getByRole("status").textContent()).toBe(label);
   expect(await page.locator("main").innerText()).toMatch(expected);
   expect(await page.locator("main").innerText()).not.toMatch(unexpected);
-});
-
-test("the votes of exactly half of all members are no tie", async () => {
-  const page = await openDevice(browser);
-  await openResult(page, "passed", [12, 12, 0], ["1", "2"], { isOfAllMembers: true });
-  expect(await page.locator(".decision").textContent()).toMatch(/needed: 12/);
 });
 
 test("after the closing time, does not keep asking a server that reports no result", async () => {

@@ -20,22 +20,13 @@ function fetchWithMaliciousServer(getCount: () => number | null, digest = manife
     const count = url === maliciousUrl ? 9 : getCount();
     if (count === null)
       return Response.json({ error: "not_available", message: "" }, { status: 409, headers });
-    return Response.json(
-      {
-        manifest_digest: "",
-        counts: [count, 5],
-        member_count: 20,
-        outcome: { decision: "rejected", winning_option: null },
-        deciding_figure: { options: [0], count, vote_count: count + 5, is_tie: false },
-      },
-      { headers },
-    );
+    return Response.json({ manifest_digest: "", member_count: count, questions: [] }, { headers });
   });
   return fetchAgreedResult({ ...manifest, servers, faultLimit: 1 }, new AbortController().signal);
 }
 
 test("one server can neither change nor invent the result", async () => {
-  expect((await fetchWithMaliciousServer(() => 4))?.counts).toEqual([4, 5]);
+  expect((await fetchWithMaliciousServer(() => 4))?.member_count).toBe(4);
   expect(await fetchWithMaliciousServer(() => null)).toBeNull();
 });
 

@@ -16,10 +16,8 @@ const CERTIFICATE = {
   recoveries: [],
   result: {
     manifest_digest: bytesToHex(manifest.digest),
-    counts: [10, 0, 0],
     member_count: 30,
-    outcome: { decision: "decided", winning_option: 0 },
-    deciding_figure: { options: [0], count: 10, vote_count: 10, is_tie: false },
+    questions: [],
   },
 };
 

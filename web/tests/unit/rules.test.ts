@@ -1,28 +1,33 @@
 import { expect, test } from "vitest";
+import type { QuestionResult } from "../../src/client/api-types.ts";
 import {
-  computeQuorum,
-  computeRequiredVotes,
-  getRuleName,
-  roundFraction,
-} from "../../src/status/rules.ts";
+  buildDecisionMessage,
+  listFigureMessages,
+  listRuleMessages,
+} from "../../src/status/result-messages.ts";
+import { computeQuorum, roundFraction, roundTurnout } from "../../src/status/rules.ts";
+import { startPythonModule } from "../support/python.ts";
 import { manifest } from "../support/vectors.ts";
 
-test.for([
-  ["1", "2", "reject", 30, 16],
-  ["1", "2", "pass", 30, 15],
-  ["1", "2", "pass", 0, 1],
-  ["2", "3", "reject", 21, 14],
-  ["2", "3", "reject", 22, 15],
-  ["500000000000000001", "1000000000000000000", "pass", 30, 16],
-] as const)(
-  "%s/%s with the tie rule %s needs, of %i votes, %i",
-  ([numerator, denominator, tie, voteCount, expected]) => {
-    const rules = { ...manifest.questions[0].rules, tie };
-    expect(
-      computeRequiredVotes({ ...rules, requiredFraction: [numerator, denominator] }, voteCount),
-    ).toBe(expected);
-  },
-);
+interface ResultCase {
+  question: Parameters<typeof buildDecisionMessage>[0];
+  result: QuestionResult;
+  messages: unknown[];
+}
+
+test("the status page explains each result as the certificate does", async () => {
+  const module = startPythonModule("tests.page.result_cases", []);
+  const cases = await module.receiveValue<ResultCase[]>();
+  await module.stop();
+  expect(new Set(cases.map(({ result }) => result.outcome.decision)).size).toBe(6);
+  for (const { question, result, messages } of cases) {
+    expect([
+      buildDecisionMessage(question, result),
+      ...listFigureMessages(question, result),
+      ...listRuleMessages(question, result),
+    ]).toEqual(messages);
+  }
+}, 60_000);
 
 test.for([
   [16, 24, "2", "3", 0.667, 1],
@@ -38,15 +43,10 @@ test.for([
   },
 );
 
-test("unanimity and a majority of all members have their own wording", () => {
-  expect(getRuleName({ ...manifest.questions[0].rules, requiredFraction: ["1", "1"] })).toBe(
-    "unanimous",
-  );
-  expect(getRuleName({ ...manifest.questions[0].rules, isOfAllMembers: true })).toBe("members");
-});
-
-test("a fractional quorum follows the electorate", () => {
-  const rules = { ...manifest.questions[0].rules, quorumBallotCount: 100 };
-  expect(computeQuorum({ ...rules, quorumFraction: ["1", "4"] }, 401)).toBe(101);
-  expect(computeQuorum({ ...rules, quorumFraction: null }, 401)).toBe(100);
+test("a quorum follows the electorate, and the turnout is not rounded up to any", () => {
+  const [question] = manifest.questions;
+  const rules: typeof question.rules = { ...question.rules, quorumFraction: ["1", "4"] };
+  expect(computeQuorum(rules, 401)).toBe(101);
+  expect(computeQuorum(question.rules, 401)).toBe(0);
+  expect(roundTurnout([question, { rules }], 2_499, 10_000).value).toBe(0.2499);
 });
