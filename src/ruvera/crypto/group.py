@@ -6,7 +6,7 @@ each operation. Only `Point.multiply_secret` and `multiply_base` use constant-ti
 
 import struct
 from collections.abc import Iterable, Sequence
-from functools import lru_cache
+from functools import cache
 from itertools import compress, repeat
 from itertools import count as count_from
 from operator import add
@@ -23,12 +23,14 @@ ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
 # The cube root of 1 modulo ORDER by which libsecp256k1 splits a scalar into two halves.
 ENDOMORPHISM_SCALAR = 0x5363AD4CC05C30E0A5261C028812645A122E22EA20816678DF02967C1B23BD72
 POINT_SIZE = 65
+COMPRESSED_POINT_SIZE = 33
 SCALAR_SIZE = 32
-# Above the commitments of one ballot with 8 options in a roster of 50.
+# Above the uses of the election key by one ballot with 128 slots in a roster of 50.
 MAX_USES_WITHOUT_TABLE = 256
 
 _CONTEXT = GLOBAL_CONTEXT.ctx
 _IDENTITY_ENCODING = bytes(POINT_SIZE)
+_EVEN_TAG = 2
 _UNCOMPRESSED_TAG = 4
 _HANDLE_TYPE = ffi.typeof("secp256k1_pubkey *")
 _ENCODING_TYPE = ffi.typeof(f"unsigned char[{POINT_SIZE}]")
@@ -60,6 +62,21 @@ class Point:
         if handle is None:
             raise VerificationError("point is not an uncompressed secp256k1 point")
         return Point(handle, data)
+
+    @staticmethod
+    def decode_compressed(data: bytes) -> "Point":
+        """Invert `encode_compressed`, or raise VerificationError."""
+        if data == bytes(COMPRESSED_POINT_SIZE):
+            return IDENTITY
+        if len(data) != COMPRESSED_POINT_SIZE or (handle := _parse_sec1(data)) is None:
+            raise VerificationError("point is not a compressed secp256k1 point")
+        return Point(handle)
+
+    def encode_compressed(self) -> bytes:
+        """Return the compressed SEC1 encoding, or 33 zero bytes for the identity."""
+        encoding = self.encode()
+        tag = 0 if self._handle is None else _EVEN_TAG + encoding[-1] % 2
+        return bytes([tag]) + encoding[1:COMPRESSED_POINT_SIZE]
 
     def encode(self) -> bytes:
         """Return the uncompressed SEC1 encoding, or 65 zero bytes for the identity."""
@@ -150,16 +167,36 @@ def sum_points(points: Iterable[Point]) -> Point:
     return _sum_handles([point._handle for point in points if point._handle is not None])
 
 
-def sum_encoded_points(encodings: Sequence[bytes]) -> Point:
-    """Return the sum of `encodings`, which `Point.decode` has accepted, with no Point for each."""
-    items = [item for item in encodings if item != _IDENTITY_ENCODING]
-    storage = ffi.new("secp256k1_pubkey[]", len(items))
-    handles = list(map(add, repeat(storage), range(len(items))))
-    if not all(
-        map(lib.secp256k1_ec_pubkey_parse, repeat(_CONTEXT), handles, items, map(len, items))
+def _parse_finite_points(encodings: Sequence[bytes]) -> list[_Handle]:
+    """Return a new handle for each of `encodings`, which have 65 bytes, with no Point for each."""
+    handles = list(map(ffi.new, repeat(_HANDLE_TYPE, len(encodings))))
+    parse = lib.secp256k1_ec_pubkey_parse
+    if not all(map(bytes.startswith, encodings, repeat(b"\x04"))) or not all(
+        map(parse, repeat(_CONTEXT), handles, encodings, map(len, encodings))
     ):
-        raise VerificationError("a summand is not a secp256k1 point")
-    return _sum_handles(handles)
+        raise VerificationError("point is not an uncompressed secp256k1 point")
+    return handles
+
+
+def sum_encoded_points(encodings: Sequence[bytes]) -> Point:
+    """Return the sum of the encoded points, or raise VerificationError."""
+    items = [item for item in encodings if item != _IDENTITY_ENCODING]
+    return _sum_handles(_parse_finite_points(items))
+
+
+def combine_encoded_points(encodings: Sequence[bytes], scalars: Sequence[int]) -> Point:
+    """Return the sum of each encoded point times its reduced scalar, or raise VerificationError."""
+    is_finite = [item != _IDENTITY_ENCODING for item in encodings]
+    handles = _parse_finite_points(list(compress(encodings, is_finite)))
+    multiply = lib.secp256k1_ec_pubkey_tweak_mul
+    # The multiplication is in place, and fails only for the scalar 0.
+    return _sum_handles(
+        [
+            handle
+            for handle, scalar in zip(handles, compress(scalars, is_finite), strict=True)
+            if scalar == 1 or multiply(_CONTEXT, handle, scalar.to_bytes(SCALAR_SIZE))
+        ]
+    )
 
 
 def multiply_base(scalar: int) -> Point:
@@ -169,37 +206,25 @@ def multiply_base(scalar: int) -> Point:
     return Point(handle) if lib.secp256k1_ec_pubkey_create(_CONTEXT, handle, secret) else IDENTITY
 
 
-class _WindowTable:
-    """C arrays such that `rows[i] + digit` points to `generator * digit * 256**i`.
+class Generator:
+    """A long-lived `point`, with C arrays such that `rows[i] + digit` is `point * digit * 256**i`.
 
     A table costs as much as 1,000 multiplications, so a device that casts one ballot builds none.
-    Later uses add one row each, so that no single call stalls a server's event loop.
     """
 
-    def __init__(self, generator: Point) -> None:
-        if generator == IDENTITY:
+    def __init__(self, point: Point) -> None:
+        if point == IDENTITY:
             raise VerificationError("the identity cannot be a generator or an election key")
+        self.point = point
         # A list of handles would cost three cache misses for each look-up instead of one.
         self.rows: list[Any] = []
-        self._generator = generator
-        self._use_count = 0
+        self.use_count = 0
 
-    def list_summands(self, scalar: int) -> Iterable[_Handle]:
-        """Return the handles of points whose sum is `generator * scalar`."""
-        if len(self.rows) == SCALAR_SIZE:
-            digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
-            # A zero digit stands for the identity, which has no table entry.
-            return compress(map(add, self.rows, digits), digits)
-        self._use_count += 1
-        if self._use_count > MAX_USES_WITHOUT_TABLE:
-            self._add_row()
-        handle = self._generator.multiply_secret(scalar)._handle
-        return () if handle is None else (handle,)
-
-    def _add_row(self) -> None:
+    def add_row(self) -> None:
+        """Extend the table, which is complete with SCALAR_SIZE rows."""
         rows = self.rows
         row = ffi.new("secp256k1_pubkey[256]")
-        multiple = step = self._generator * 256 ** len(rows)
+        multiple = step = self.point * 256 ** len(rows)
         for digit in range(1, 256):
             row[digit] = multiple._handle[0]
             multiple += step
@@ -208,17 +233,26 @@ class _WindowTable:
             self.rows = [*rows, row]
 
 
-_get_window_table = lru_cache(maxsize=8)(_WindowTable)
-
-
-def combine_generators(terms: Iterable[tuple[Point, int]], addend: Point | None = None) -> Point:
+def combine_generators(terms: Iterable[tuple[Generator, int]], addend: Point = IDENTITY) -> Point:
     """Return `addend` plus the sum of `generator * scalar` over `terms`.
 
-    Each generator gets a cached table of 8,192 points, so pass only long-lived generators.
+    A call adds at most one row to one table, so that none stalls a server's event loop.
     """
-    handles = [] if addend is None or addend._handle is None else [addend._handle]
+    handles = [] if addend._handle is None else [addend._handle]
+    frequent_generator = None
     for generator, scalar in terms:
-        handles.extend(_get_window_table(generator).list_summands(scalar))
+        if len(generator.rows) == SCALAR_SIZE:
+            digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
+            # A zero digit stands for the identity, which has no table entry.
+            handles += compress(map(add, generator.rows, digits), digits)
+            continue
+        generator.use_count += 1
+        if generator.use_count > MAX_USES_WITHOUT_TABLE:
+            frequent_generator = generator
+        if (handle := generator.point.multiply_secret(scalar)._handle) is not None:
+            handles.append(handle)
+    if frequent_generator is not None:
+        frequent_generator.add_row()
     return _sum_handles(handles)
 
 
@@ -227,9 +261,14 @@ def encode_points(points: Iterable[Point]) -> bytes:
     return b"".join([point.encode() for point in points])
 
 
+def split_points(data: bytes, count: int) -> tuple[bytes, ...]:
+    """Return exactly `count` unvalidated encodings from `data`, or raise VerificationError."""
+    return _split_items(data, count, POINT_SIZE, "points")
+
+
 def decode_points(data: bytes, count: int) -> list[Point]:
     """Return exactly `count` validated points from `data`, or raise VerificationError."""
-    return [Point.decode(item) for item in _split_items(data, count, POINT_SIZE, "points")]
+    return [Point.decode(item) for item in split_points(data, count)]
 
 
 def encode_scalars(scalars: Iterable[int]) -> bytes:
@@ -264,12 +303,14 @@ def _split_items(data: bytes, count: int, item_size: int, description: str) -> t
     return struct.unpack(f"{item_size}s" * count, data)
 
 
-def _derive_value_generator() -> Point:
+@cache
+def derive_generator(domain: str, *fields: int) -> Generator:
     """Hash to the curve by try-and-increment, so that nobody knows the discrete logarithm."""
-    digests = (hash_fields("value-generator", counter) for counter in count_from())
-    return Point(next(filter(None, (_parse_sec1(b"\x02" + digest) for digest in digests))))
+    digests = (hash_fields(domain, *fields, counter) for counter in count_from())
+    handles = (_parse_sec1(bytes([_EVEN_TAG]) + digest) for digest in digests)
+    return Generator(Point(next(filter(None, handles))))
 
 
 IDENTITY = Point(None, _IDENTITY_ENCODING)
 BASE = multiply_base(1)
-VALUE_GENERATOR = _derive_value_generator()
+VALUE_GENERATOR = derive_generator("value-generator").point

@@ -3,6 +3,7 @@
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from math import gcd, lcm, prod
+from operator import mul
 from random import Random
 
 from ruvera.crypto.group import IDENTITY, ORDER, Point, generate_scalars, sum_points
@@ -60,6 +61,13 @@ def interpolate_points(positions: tuple[int, ...], points: Sequence[Point]) -> P
     """Return the value at 0 of the polynomial that has `points` at `positions`."""
     weights, scale = _compute_integer_weights(positions)
     return sum_points(point * weight for point, weight in zip(points, weights, strict=True)) * scale
+
+
+def interpolate_vectors(vectors: Mapping[int, Sequence[int]]) -> list[int]:
+    """Return the value at 0 of the vector of polynomials that has `vectors`, by position."""
+    weights, scale = _compute_integer_weights(tuple(vectors))
+    columns = zip(*vectors.values(), strict=True)
+    return [sum(map(mul, weights, column)) * scale % ORDER for column in columns]
 
 
 @lru_cache(maxsize=8)

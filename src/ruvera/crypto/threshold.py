@@ -199,26 +199,31 @@ def combine_decryption_shares(
     """
     positions = tuple(server_index + 1 for server_index in shares)
     rows = [_decode_decryption_share(share, len(ciphertexts)) for share in shares.values()]
-    return [
-        _solve_logarithm(ciphertext.commitment - interpolate_points(positions, column), max_value)
+    targets = [
+        ciphertext.commitment - interpolate_points(positions, column)
         for ciphertext, column in zip(ciphertexts, zip(*rows, strict=True), strict=True)
     ]
+    return _solve_logarithms(targets, max_value)
 
 
-def _solve_logarithm(target: Point, max_value: int) -> int:
-    """Return v <= `max_value` with `VALUE_GENERATOR * v == target`, by baby-step giant-step."""
-    step_count = isqrt(max_value) + 1
+def _solve_logarithms(targets: Sequence[Point], max_value: int) -> list[int]:
+    """Return each target's logarithm to VALUE_GENERATOR, by baby-step giant-step with one table."""
+    step_count = isqrt(max_value * len(targets) // 2) + 1
     baby_steps = {}
     multiple = IDENTITY
     for remainder in range(step_count):
-        baby_steps[multiple] = remainder
+        baby_steps[multiple.encode()] = remainder
         multiple += VALUE_GENERATOR
-    giant_step = -multiple
-    for offset in range(0, max_value + 1, step_count):
-        if target in baby_steps and offset + baby_steps[target] <= max_value:
-            return offset + baby_steps[target]
-        target += giant_step
-    raise VerificationError(f"decrypted value is not between 0 and {max_value}")
+    giant_step, values = -multiple, []
+    for target in targets:
+        for offset in range(0, max_value + 1, step_count):
+            if (value := offset + baby_steps.get(target.encode(), max_value + 1)) <= max_value:
+                values.append(value)
+                break
+            target += giant_step
+        else:
+            raise VerificationError(f"decrypted value is not between 0 and {max_value}")
+    return values
 
 
 def _derive_pad(shared_point: Point, receiver_index: int) -> int:

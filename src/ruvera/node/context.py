@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 
 from ruvera.consensus.replica import Replica
+from ruvera.crypto.group import Point
 from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
@@ -12,7 +13,6 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.protocol.frames import Join
-from ruvera.protocol.join import BallotPoints
 from ruvera.runtime import Runtime, Storage
 
 
@@ -30,7 +30,7 @@ class NodeContext:
     liveness: LivenessMonitor
     connectivity: ConnectivityMonitor
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
-    verified_joins: dict[Join, BallotPoints] = field(default_factory=dict)
+    verified_joins: dict[Join, Point] = field(default_factory=dict)
 
     @property
     def state(self) -> ElectionState:

@@ -4,15 +4,13 @@ Each `add_` method raises VerificationError for an invalid frame and ignores a r
 """
 
 from collections.abc import Container, Sequence
-from functools import cached_property
 
 from msgspec.structs import replace
 
-from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts
-from ruvera.crypto.group import Point, decode_points, encode_points, sum_points
-from ruvera.crypto.hashing import hash_fields
-from ruvera.crypto.sharing import evaluate_commitments
+from ruvera.crypto.ballot import decode_remainder_commitment
+from ruvera.crypto.group import Point, decode_points, encode_points, encode_scalars
 from ruvera.crypto.signing import verify_signature
+from ruvera.crypto.vector_sharing import SumCollector, sum_commitments
 from ruvera.election.cluster import MemberSignature
 from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest
@@ -23,16 +21,8 @@ from ruvera.protocol.digests import (
     compute_set_digest,
     compute_shares_digest,
 )
-from ruvera.protocol.evidence import (
-    EVIDENCE_VERSION,
-    Completion,
-    Dealer,
-    Draft,
-    PartialSum,
-    VerifiedDraft,
-)
+from ruvera.protocol.evidence import EVIDENCE_VERSION, Completion, Dealer, Draft, VerifiedDraft
 from ruvera.protocol.frames import (
-    CHALLENGE_SIZE,
     Certificate,
     Deal,
     DealerCommitments,
@@ -43,12 +33,8 @@ from ruvera.protocol.frames import (
 )
 from ruvera.protocol.join import verify_sealed_ballot
 from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
-from ruvera.protocol.shares import (
-    compute_share_size,
-    decode_coefficients,
-    get_share,
-    verify_deal_signature,
-)
+from ruvera.protocol.shares import get_share, verify_deal_signature
+from ruvera.protocol.sizes import compute_share_size
 
 
 class DealCollector:
@@ -60,40 +46,34 @@ class DealCollector:
         self.positions = map_positions(self.headers)
         self.deals: dict[int, Deal] = {}
         self._manifest = manifest
-        self._slot_count = manifest.slot_count
+        self._share_size = compute_share_size(manifest)
         self._nonce = nonce
         self._joins = joins
         self._dealers: dict[int, Dealer] = {}
         self._signed_commitments: dict[int, SignedCommitments] = {}
         self._coefficients: dict[int, list[Point]] = {}
-        self._combinations: dict[tuple[int, ...], tuple[bytes, bytes]] = {}
 
     def add_deal(self, position: int, deal: Deal) -> None:
         """Check that `deal` is signed and shares exactly the ballot of the join at `position`."""
         if position in self.deals:
             return
-        cluster, slot_count = self.cluster, self._slot_count
-        if len(deal.shares) != cluster.size * compute_share_size(slot_count):
+        cluster = self.cluster
+        if len(deal.shares) != cluster.size * self._share_size:
             raise VerificationError(f"deal of position {position} lacks one share for each member")
-        shares_digest = compute_shares_digest(self._manifest, deal.shares)
+        shares_digest = compute_shares_digest(deal.shares)
         digest = compute_coefficients_digest(deal.commitments, shares_digest)
         verify_deal_signature(cluster, position, digest, deal.signature)
         ballot = self._joins[position - 1].ballot
-        coefficients = decode_coefficients(deal.commitments, cluster, slot_count)
-        for points, sealed_share, commitment in zip(
-            coefficients,
-            decode_ciphertexts(ballot.sealed_share, slot_count),
-            decode_points(ballot.commitments, slot_count),
-            strict=True,
-        ):
-            if points[0] + sealed_share.commitment != commitment:
-                raise VerificationError(f"deal of position {position} does not share its ballot")
+        coefficients = decode_points(deal.commitments, cluster.threshold)
+        constraints = self._manifest.layout.constraints
+        if coefficients[0] != decode_remainder_commitment(constraints, ballot):
+            raise VerificationError(f"deal of position {position} does not share its ballot")
         self.deals[position] = deal
         self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
         self._signed_commitments[position] = SignedCommitments(
             position, deal.commitments, deal.signature, shares_digest
         )
-        self._coefficients[position] = [point for points in coefficients for point in points]
+        self._coefficients[position] = coefficients
 
     def list_voters_except(self, positions: Container[int]) -> tuple[int, ...]:
         """Return the members who are not at `positions`."""
@@ -111,8 +91,7 @@ class DealCollector:
 
     def build_draft(self, positions: Sequence[int]) -> Draft:
         """Return the draft for the set `positions`, which must be ascending."""
-        columns = zip(*(self._coefficients[position] for position in positions), strict=True)
-        commitments = encode_points([sum_points(column) for column in columns])
+        commitments = encode_points(sum_commitments(self._coefficients[item] for item in positions))
         dealers = tuple(self._dealers[position] for position in positions)
         return Draft(EVIDENCE_VERSION, self._nonce, self.headers, dealers, commitments)
 
@@ -120,30 +99,16 @@ class DealCollector:
         """Return the proposal of `draft` for the member at position `receiver`."""
         positions = draft.positions
         shares = b"".join(
-            get_share(self.deals[position].shares, receiver - 1, self._slot_count)
+            get_share(self.deals[position].shares, receiver - 1, self._share_size)
             for position in positions
         )
-        if positions not in self._combinations:
-            self._combinations[positions] = self._combine_slots(draft)
-        return Proposal(self.cluster.cluster_id, positions, shares, *self._combinations[positions])
+        return Proposal(self.cluster.cluster_id, positions, shares, draft.commitments)
 
     def build_dealer_commitments(self, draft: Draft, receiver: int) -> DealerCommitments:
         """Return what the member at position `receiver` needs to find an invalid share."""
         dealers = tuple(self._signed_commitments[position] for position in draft.positions)
         proposal = self.build_proposal(draft, receiver)
         return DealerCommitments(self.cluster.cluster_id, proposal, dealers)
-
-    def _combine_slots(self, draft: Draft) -> tuple[bytes, bytes]:
-        """Return the challenge and the commitments of the proposals of `draft`."""
-        # The challenge covers the shares, so no dealer can choose errors that cancel across slots.
-        shares = (self.deals[position].shares for position in draft.positions)
-        digest = hash_fields("slot-challenge", self.cluster.cluster_id, draft.commitments, *shares)
-        challenge = digest[:CHALLENGE_SIZE]
-        slots = decode_coefficients(draft.commitments, self.cluster, self._slot_count)
-        return challenge, encode_points(
-            evaluate_commitments(points, int.from_bytes(challenge))
-            for points in zip(*slots, strict=True)
-        )
 
 
 class ConfirmationCollector:
@@ -180,38 +145,20 @@ class ReleaseCollector:
 
     def __init__(self, draft: VerifiedDraft, certificate: Certificate) -> None:
         self.result: tuple[Subtotal, Completion] | None = None
-        self.partial_sums: dict[int, PartialSum] = {}
         self._draft = draft
         self._certificate = certificate
-        self._releases: dict[int, Sequence[Ciphertext]] = {}
+        self._sums = SumCollector(draft.key, draft.commitments)
+
+    def has_release(self, position: int) -> bool:
+        """Return whether a release of `position` is kept."""
+        return position in self._sums.partial_sums
 
     def add_release(self, position: int, release: Release) -> None:
-        """Check and keep the release of the member at `position`.
+        """Keep the release of the member at `position`.
 
         A release is not signed, so an incorrect one does not keep the correct one out.
         """
-        if self.result is not None or (position in self._releases and self._is_correct(position)):
-            return
-        partial_sum = PartialSum(position, release.ciphertexts, release.proof)
-        self._releases[position] = self._draft.verify_partial_sum(partial_sum)
-        self.partial_sums[position] = partial_sum
-        if len(self._releases) < self._draft.cluster.threshold:
-            return
-        try:
-            subtotal = self._draft.assemble_subtotal(self._releases)
-        except VerificationError:
-            for incorrect in [item for item in self._releases if not self._is_correct(item)]:
-                del self._releases[incorrect], self.partial_sums[incorrect]
-            return
-        partial_sums = tuple(self.partial_sums[position] for position in sorted(self._releases))
-        self.result = subtotal, Completion(self._certificate.signatures, partial_sums)
-
-    @cached_property
-    def _coefficients(self) -> Sequence[Sequence[Point]]:
-        draft = self._draft
-        slot_count = len(draft.commitment_sums)
-        return decode_coefficients(draft.draft.commitments, draft.cluster, slot_count)
-
-    def _is_correct(self, position: int) -> bool:
-        expected = [evaluate_commitments(points, position) for points in self._coefficients]
-        return [ciphertext.commitment for ciphertext in self._releases[position]] == expected
+        self._sums.add_partial_sum(position, release.partial_sum)
+        if self.result is None and (opening := self._sums.opening) is not None:
+            completion = Completion(self._certificate.signatures, encode_scalars(opening))
+            self.result = self._draft.build_subtotal(opening), completion

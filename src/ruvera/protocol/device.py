@@ -11,10 +11,12 @@ from random import Random
 
 from msgspec import Struct, structs
 
+from ruvera.crypto.ballot import PreparedBallot, decode_remainder_commitment
 from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
-from ruvera.crypto.elgamal import PADDED_BITS, Opening
-from ruvera.crypto.group import Point
+from ruvera.crypto.commitments import Opening
+from ruvera.crypto.group import Point, decode_scalars, encode_points, encode_scalars
 from ruvera.crypto.signing import SigningKey
+from ruvera.crypto.vector_sharing import PreparedPolynomial
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import Credential
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
@@ -41,12 +43,12 @@ from ruvera.protocol.digests import (
 )
 from ruvera.protocol.exclusion import is_exposed_by, may_be_gateway_fault
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
-from ruvera.protocol.join import PreparedJoin, prepare_join, seal_ballot, sign_header
+from ruvera.protocol.join import PreparedJoin, get_ballot_key, prepare_join, sign_header
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import CastResult, build_result
 from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys, derive_pair_secrets
 from ruvera.protocol.roster import Cluster, derive_cluster, verify_members
-from ruvera.protocol.shares import ShareExchange, decode_openings, encode_openings
+from ruvera.protocol.shares import ShareExchange, prepare_polynomial
 from ruvera.protocol.welcome import BallotStatus, verify_period, verify_welcome
 from ruvera.serialization import encode
 
@@ -110,6 +112,8 @@ class Device:
     and `timer_clock` to the clock of its timeout.
     """
 
+    _ballot_class = PreparedBallot
+
     def __init__(
         self,
         manifest: Manifest,
@@ -133,6 +137,7 @@ class Device:
         self.is_casting = self._state.cast_at_s is not None
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
+        self._prepared_polynomial: PreparedPolynomial | None = None
         self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | float | None, set[str]]
         self._agreeing_servers = defaultdict(set)
         self._is_refusal_late = False
@@ -221,8 +226,7 @@ class Device:
         receipt needs the servers' confirmation unless it is recent, since a recovery may drop it.
         """
         state = self._state
-        if choice is not None:
-            choice = self._manifest.layout.validate_answers(choice)[0][0]
+        slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
         self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
         if state.receipt is not None and self._is_recent(self._receipt_at_s):
             if choice is not None:
@@ -236,9 +240,9 @@ class Device:
             state.receipt, self.is_casting = receipt, True
             return Step(retry_after_s=0.0)
         state.archive_receipt()
-        if choice is not None and choice != self._decrypt_choice():
+        if slots is not None and slots != self._decrypt_choice():
             state.erase_cast()
-            state.encrypted_choice = self._cipher.encrypt(bytes([choice]))
+            state.encrypted_choice = self._cipher.encrypt(slots)
         is_expired = state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
         if choice is not None or is_expired:
             state.cast_at_s, self._cast_started_s = self.wall_clock(), None
@@ -362,9 +366,10 @@ class Device:
             self._state.began_at_s = self.wall_clock()
         return self._state.began_at_s
 
-    def _decrypt_choice(self) -> int | None:
+    def _decrypt_choice(self) -> bytes | None:
+        """Return the value of each slot, if a choice is stored."""
         data = self._state.encrypted_choice
-        return self._cipher.decrypt(data)[0] if data else None
+        return self._cipher.decrypt(data) if data else None
 
     def update_cast_time(self) -> bytes | None:
         """Return the state to persist if the wall clock has stepped during the cast."""
@@ -375,9 +380,6 @@ class Device:
             return None
         self._state.cast_at_s = self.wall_clock() - duration_s
         return encode(self._state)
-
-    def _encode_choice(self, choice: int) -> list[int]:
-        return [PADDED_BITS[choice == slot + 1] for slot in range(self._manifest.slot_count)]
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
         manifest, state = self._manifest, self._state
@@ -439,27 +441,29 @@ class Device:
         if election_key is None or state.attempt is not None:
             return
         if self._prepared_join is None:
-            self._prepared_join = prepare_join(manifest, election_key, state.voter_index, self._rng)
-        if not self.is_casting or (choice := self._decrypt_choice()) is None:
+            self._prepared_join = prepare_join(
+                manifest, election_key, state.voter_index, self._rng, self._ballot_class
+            )
+        if self._prepared_polynomial is None:
+            self._prepared_polynomial = prepare_polynomial(manifest, election_key, self._rng)
+        if not self.is_casting or (slots := self._decrypt_choice()) is None:
             return
-        (signing_key, exchange_key, context, mask), self._prepared_join = self._prepared_join, None
-        ballot, remainders = seal_ballot(
-            election_key, context, self._encode_choice(choice), self._rng, mask
-        )
+        (signing_key, exchange_key, prepared), self._prepared_join = self._prepared_join, None
+        ballot, remainder = prepared.seal_slots(slots)
         header = frames.JoinHeader(
             voter_index=state.voter_index,
             attempt=state.attempt_count,
             signing_key=signing_key.public_key,
             exchange_key=exchange_key.public_key,
             exposure_count=state.exposure_count,
-            ballot_digest=compute_ballot_digest(manifest, ballot),
+            ballot_digest=compute_ballot_digest(ballot),
             signature=b"",
         )
         join = frames.Join(sign_header(manifest, header, self._voter_key), ballot)
-        secrets = self._cipher.encrypt(exchange_key.seed + encode_openings(remainders))
+        secrets = self._cipher.encrypt(exchange_key.seed + encode_scalars(remainder))
         state.attempt = Attempt(join, signing_key.seed, secrets)
         state.attempt_count += 1
-        digest = compute_commitment_digest(manifest, ballot)
+        digest = compute_commitment_digest(ballot)
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
 
@@ -481,13 +485,13 @@ class Device:
         cluster = verify_members(self._manifest, roster, position)
         secrets = self._cipher.decrypt(attempt.encrypted_secrets)
         exchange_key = ExchangeKey(secrets[:EXCHANGE_KEY_SIZE])
-        remainders = decode_openings(secrets[EXCHANGE_KEY_SIZE:], self._manifest.slot_count)
         pair_secrets = derive_pair_secrets(exchange_key, headers, position, self._rng)
         pair_keys = derive_pair_keys(pair_secrets, cluster.cluster_id, position)
         exchange = self._create_exchange(cluster, position, pair_keys)
-        commitments, shares = self._split_ballot(exchange, remainders)
+        remainder = decode_scalars(secrets[EXCHANGE_KEY_SIZE:], exchange.key.opening_size)
+        commitments, shares = self._split_ballot(exchange, remainder)
         ciphertexts = exchange.encrypt_shares(shares, pair_secrets)
-        shares_digest = compute_shares_digest(self._manifest, ciphertexts)
+        shares_digest = compute_shares_digest(ciphertexts)
         digest = compute_deal_digest(
             cluster.cluster_id, position, compute_coefficients_digest(commitments, shares_digest)
         )
@@ -499,17 +503,28 @@ class Device:
         return Step(encode(self._state), (encode(deal),))
 
     def _split_ballot(
-        self, exchange: ShareExchange, remainders: list[Opening]
-    ) -> tuple[bytes, list[list[Opening]]]:
-        return exchange.split(remainders, self._rng)
+        self, exchange: ShareExchange, remainder: Opening
+    ) -> tuple[bytes, list[Opening]]:
+        """Return the commitments and the shares. After a restart, the coefficients are new."""
+        manifest, cluster = self._manifest, exchange.cluster
+        polynomial, self._prepared_polynomial = self._prepared_polynomial, None
+        polynomial = polynomial or PreparedPolynomial(
+            exchange.key, cluster.size, cluster.threshold, self._rng
+        )
+        ballot = self._get_attempt().join.ballot
+        commitment = decode_remainder_commitment(manifest.layout.constraints, ballot)
+        commitments, shares = polynomial.split_remainder(
+            remainder, commitment, cluster.size, cluster.threshold
+        )
+        return encode_points(commitments), shares
 
     def _create_exchange(
         self, cluster: Cluster, position: int, pair_keys: tuple[PairKeys, ...]
     ) -> ShareExchange:
         if self._election_key is None:
             raise InvariantError("the device has no election key")
-        slot_count = self._manifest.slot_count
-        return ShareExchange(self._election_key, slot_count, cluster, position, pair_keys)
+        key = get_ballot_key(self._manifest, self._election_key)
+        return ShareExchange(self._manifest, key, cluster, position, pair_keys)
 
     def _handle_request(self, request: frames.ClusterRequest) -> Step:
         attempt = self._get_attempt()
@@ -517,7 +532,7 @@ class Device:
         if seat is None or request.cluster_id != seat.cluster.cluster_id:
             raise VerificationError("the frame is for a cluster that this device has not dealt in")
         exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_keys)
-        member = Member(self._manifest, seat, exchange, SigningKey(attempt.signing_seed), self._rng)
+        member = Member(self._manifest, seat, exchange, SigningKey(attempt.signing_seed))
         reply: frames.ClusterReply | None
         match request:
             case frames.Proposal():
@@ -544,7 +559,7 @@ class Device:
             return self._finish_cast("no_receipt")
         # A cast that was made after this join has not used its own sum yet.
         has_used_cast = (
-            is_exposed and compute_commitment_digest(manifest, join.ballot) in state.cast_digests
+            is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
         )
         if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
             return self._finish_cast("exposed")

@@ -14,16 +14,15 @@ from ruvera.crypto.channel import decrypt_once, encrypt_once
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import Credential
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
-from ruvera.election.limits import compute_threshold
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, VerificationError
 from ruvera.protocol.frames import Deal, Join
-from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys
+from ruvera.protocol.pair_keys import PairKeys
 from ruvera.protocol.roster import Cluster
-from ruvera.serialization import Decoder, encode
+from ruvera.serialization import Decoder
 
-DEVICE_STATE_VERSION = 2
+DEVICE_STATE_VERSION = 3
 _SALT_SIZE = 16
 
 
@@ -45,7 +44,7 @@ class Seat(Struct, array_like=True):
 
 
 class Attempt(Struct, array_like=True):
-    """One join. Until the deal, `encrypted_secrets` holds its X25519 seed and its remainders."""
+    """One join. Until the deal, `encrypted_secrets` holds its X25519 seed and its remainder."""
 
     join: Join
     signing_seed: bytes
@@ -58,7 +57,8 @@ class DeviceState(Struct):
 
     `began_at_s` is when the voter first opened the ballot, and `began_in_time` whether a Welcome
     has allowed a cast. `cast_at_s`, `encrypted_choice` and `cast_digests`, which names the
-    commitments made for the choice, exist only during a cast.
+    commitments made for the choice, exist only during a cast. The choice has one byte for each
+    slot, so that its length reveals nothing.
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     `receipt_code_digest` names the code that obtained the latest receipt.
     """
@@ -66,7 +66,7 @@ class DeviceState(Struct):
     version: int
     manifest_digest: bytes
     voter_index: int
-    code_digest: bytes = b""
+    code_digest: bytes
     attempt_count: int = 0
     exposure_count: int = 0
     began_at_s: float | None = None
@@ -120,7 +120,7 @@ decode_device_state = Decoder[DeviceState](DeviceState, "device state").decode
 def load_device_state(
     data: bytes | None, manifest: Manifest, voter_index: int, cipher: StateCipher
 ) -> DeviceState:
-    """Decode `data` of any supported version, or return the initial state if it is None.
+    """Decode `data`, or return the initial state if it is None.
 
     Damaged `data` yields the initial state with the strictest exposure count.
     """
@@ -135,52 +135,15 @@ def load_device_state(
 def _decode_stored_state(
     data: bytes, manifest: Manifest, voter_index: int, cipher: StateCipher
 ) -> DeviceState:
-    fields = _decode_fields(data)
-    if (version := fields.get("version")) == 1:
-        try:
-            data = encode(_migrate_version_1(fields, manifest, cipher))
-        except (KeyError, IndexError, TypeError, ValueError, OverflowError) as error:
-            raise VerificationError(f"malformed version 1 device state: {error!r}") from error
-    elif version != DEVICE_STATE_VERSION:
+    if (version := _decode_fields(data).get("version")) != DEVICE_STATE_VERSION:
         raise InputError(f"device state has version {version}, expected {DEVICE_STATE_VERSION}")
     state = decode_device_state(data)
     if (state.manifest_digest, state.voter_index) != (manifest.digest, voter_index):
         raise InputError("device state belongs to another election or voter")
-    # Releases before 0.5.0 stored neither field.
-    state.began_in_time |= "began_in_time" not in fields and state.attempt_count > 0
-    state.receipt_code_digest = state.receipt_code_digest or state.code_digest or cipher.code_digest
-    if state.code_digest not in (b"", cipher.code_digest):
+    if state.code_digest != cipher.code_digest:
         # The code was reissued, so no server accepts the stored join. Its sum may be released.
         state.erase_cast()
         state.exposure_count += state.attempt is not None
         state.attempt = None
     state.code_digest = cipher.code_digest
     return state
-
-
-def _migrate_version_1(
-    fields: dict[str, Any], manifest: Manifest, cipher: StateCipher
-) -> dict[str, Any]:
-    fields |= {"version": DEVICE_STATE_VERSION, "exposure_count": int(fields["is_exposed"])}
-    if fields["choice"] is not None:
-        fields["encrypted_choice"] = cipher.encrypt(bytes([fields["choice"]]))
-    if fields["attempt"] is None:
-        return fields
-    join, signing_seed, exchange_seed, remainders, seat = fields["attempt"]
-    secrets = cipher.encrypt(exchange_seed + remainders) if seat is None else b""
-    if seat is not None:
-        (cluster_id, keys, flags), position, pair_secrets, *progress = seat
-        deal, confirmed_positions, partial_sum, certificate, has_released, has_dissolved = progress
-        threshold = compute_threshold(manifest, len(flags))
-        seat = Seat(
-            Cluster(cluster_id, keys, tuple(map(int, flags)), threshold),
-            position,
-            derive_pair_keys(pair_secrets, cluster_id, position),
-            deal,
-            confirmed_positions,
-            partial_sum,
-            certificate and certificate[2],
-            has_released,
-            has_dissolved,
-        )
-    return fields | {"attempt": Attempt(join, signing_seed, secrets, seat)}

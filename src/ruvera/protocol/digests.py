@@ -1,23 +1,24 @@
 """The digests that the cluster protocol signs or binds its proofs to."""
 
+from ruvera.crypto.ballot import SealedBallot
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.limits import COMMITMENT_DIGEST_SIZE
-from ruvera.election.manifest import Manifest
-from ruvera.protocol.frames import JoinHeader, SealedBallot
+from ruvera.protocol.frames import JoinHeader
 
 
-def compute_commitment_digest(manifest: Manifest, ballot: SealedBallot) -> bytes:
+def compute_commitment_digest(ballot: SealedBallot) -> bytes:
     """Return the digest by which the ledger and the receipt name a ballot commitment."""
-    return hash_fields("commitment", ballot.commitments)[:COMMITMENT_DIGEST_SIZE]
+    return hash_fields("commitment", ballot.commitment)[:COMMITMENT_DIGEST_SIZE]
 
 
-def compute_ballot_digest(manifest: Manifest, ballot: SealedBallot) -> bytes:
+def compute_ballot_digest(ballot: SealedBallot) -> bytes:
     """Return the digest that binds `ballot` to its join header.
 
-    From manifest version 3 it covers the proofs, so that no gateway can invalidate them.
+    It covers the proofs, so that no gateway can invalidate them.
     """
-    proofs = (ballot.validity_proof, ballot.sealed_share_proof) if manifest.version >= 3 else ()
-    return hash_fields("ballot", ballot.commitments, ballot.sealed_share, *proofs)
+    return hash_fields(
+        "ballot", ballot.commitment, ballot.sealed_pad, ballot.validity_proof, ballot.pad_proof
+    )
 
 
 def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
@@ -29,7 +30,7 @@ def compute_join_id(manifest_digest: bytes, header: JoinHeader) -> bytes:
         header.attempt,
         header.signing_key,
         header.exchange_key,
-        int(header.exposure_count),
+        header.exposure_count,
         header.ballot_digest,
     )
 
@@ -49,22 +50,17 @@ def compute_ballot_context(manifest_digest: bytes, voter_index: int, signing_key
     return hash_fields("ballot-context", manifest_digest, voter_index, signing_key)
 
 
-def compute_release_context(cluster_id: bytes, position: int) -> bytes:
-    """Return the context of a release proof. `cluster_id` binds the manifest, voters and keys."""
-    return hash_fields("release-context", cluster_id, position)
-
-
-def compute_shares_digest(manifest: Manifest, shares: bytes) -> bytes:
-    """Return the digest of a deal's encrypted `shares`, which is empty before manifest version 3.
+def compute_shares_digest(shares: bytes) -> bytes:
+    """Return the digest of a deal's encrypted `shares`.
 
     The deal's signature covers it, so that no gateway can make an honest dealer's shares invalid.
     """
-    return hash_fields("shares", shares) if manifest.version >= 3 else b""
+    return hash_fields("shares", shares)
 
 
 def compute_coefficients_digest(commitments: bytes, shares_digest: bytes) -> bytes:
     """Return the digest that represents a dealer's commitments and shares in the evidence."""
-    return hash_fields("coefficients", commitments, *([shares_digest] if shares_digest else []))
+    return hash_fields("coefficients", commitments, shares_digest)
 
 
 def compute_deal_digest(cluster_id: bytes, position: int, coefficients_digest: bytes) -> bytes:

@@ -3,62 +3,38 @@
 The draft exists once the set is proposed, and the completion once a threshold has released.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Annotated
 
 from msgspec import Meta
 
-from ruvera.crypto.elgamal import (
-    Ciphertext,
-    decode_ciphertexts,
-    encode_ciphertexts,
-    sum_ciphertexts,
-)
-from ruvera.crypto.group import Point, sum_points
+from ruvera.crypto.ballot import SealedBallot, sum_ballots
+from ruvera.crypto.commitments import CommitmentKey, Opening
+from ruvera.crypto.elgamal import encode_ciphertexts
+from ruvera.crypto.group import Point, decode_points, decode_scalars, sum_points
 from ruvera.crypto.hashing import hash_fields
-from ruvera.crypto.proofs import verify_sealed
-from ruvera.crypto.sharing import interpolate_points
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_completion_digest
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.protocol.digests import (
-    compute_commitment_digest,
-    compute_join_id,
-    compute_release_context,
-)
-from ruvera.protocol.frames import (
-    Certificate,
-    Join,
-    JoinHeader,
-    MemberSignatures,
-    Position,
-    SealedBallot,
-)
-from ruvera.protocol.join import (
-    BallotPoints,
-    accepts_version_1_proofs,
-    verify_header,
-    verify_sealed_ballot,
-)
+from ruvera.protocol.digests import compute_commitment_digest, compute_join_id
+from ruvera.protocol.frames import Certificate, Join, JoinHeader, MemberSignatures, Position
+from ruvera.protocol.join import get_ballot_key, verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
     find_join_key,
     verify_confirmations,
-    verify_positions,
     verify_set,
 )
 from ruvera.protocol.shares import verify_deal_signature
 from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
-# All versions have one layout. From version 2 the set meets the exposure balance. Version 3 adds
-# the proofs with 128-bit challenges.
 EVIDENCE_VERSION = 4
 
-_NO_JOINS: Mapping[Join, BallotPoints] = {}
+_NO_JOINS: Mapping[Join, Point] = {}
 
 
 class Dealer(Record, frozen=True):
@@ -85,19 +61,11 @@ class Draft(Record, frozen=True):
         return tuple(dealer.position for dealer in self.dealers)
 
 
-class PartialSum(Record, frozen=True):
-    """One member's release."""
-
-    position: Position
-    ciphertexts: bytes
-    proof: bytes
-
-
 class Completion(Record, frozen=True):
-    """A threshold of confirmations and a threshold of releases."""
+    """A threshold of confirmations, and the opening of the sum of the set's remainders."""
 
     confirmations: MemberSignatures
-    partial_sums: Annotated[tuple[PartialSum, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
+    opening: bytes
 
 
 class Evidence(Record, frozen=True):
@@ -118,11 +86,11 @@ def encode_evidence(draft: bytes, completion: bytes) -> bytes:
 
 
 def decode_draft(data: bytes) -> Draft:
-    """Decode a draft of a supported version."""
+    """Decode a draft of this release's version."""
     draft = _draft_decoder.decode(data)
-    if not 1 <= draft.version <= EVIDENCE_VERSION:
+    if draft.version != EVIDENCE_VERSION:
         raise VerificationError(
-            f"evidence has version {draft.version}, expected 1 to {EVIDENCE_VERSION}"
+            f"evidence has version {draft.version}, expected {EVIDENCE_VERSION}"
         )
     return draft
 
@@ -134,15 +102,14 @@ def compute_draft_digest(data: bytes) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class VerifiedDraft:
-    """A draft whose signatures and proofs hold, with its sums for each slot."""
+    """A draft whose signatures and proofs hold. `commitments[0]` is its ballots' sum of P - M."""
 
     manifest: Manifest
-    election_key: Point
+    key: CommitmentKey
     draft: Draft
     digest: bytes
     cluster: Cluster
-    commitment_sums: list[Point]
-    sealed_share_sums: list[Ciphertext]
+    commitments: list[Point]
 
     def verify_current_keys(self, electorate: Electorate) -> None:
         """Verify that no amendment has withdrawn the key with which a dealer joined."""
@@ -154,34 +121,15 @@ class VerifiedDraft:
             ):
                 raise VerificationError(f"voter {voter} joined with a code that was withdrawn")
 
-    def verify_partial_sum(self, partial_sum: PartialSum) -> Sequence[Ciphertext]:
-        """Verify the proof of knowledge of `partial_sum`, and return its ciphertexts."""
-        context = compute_release_context(self.cluster.cluster_id, partial_sum.position)
-        is_legacy = accepts_version_1_proofs(self.manifest)
-        try:
-            ciphertexts = decode_ciphertexts(partial_sum.ciphertexts, len(self.commitment_sums))
-            verify_sealed(self.election_key, context, ciphertexts, partial_sum.proof, is_legacy)
-        except VerificationError as error:
-            raise VerificationError(
-                f"release of position {partial_sum.position}: {error}"
-            ) from error
-        return ciphertexts
-
-    def assemble_subtotal(self, releases: Mapping[int, Sequence[Ciphertext]]) -> Subtotal:
-        """Interpolate the verified `releases`, by position, and add the sealed shares."""
-        positions = tuple(sorted(releases))
-        totals = []
-        for slot, sealed_share_sum in enumerate(self.sealed_share_sums):
-            halves = zip(*(releases[position][slot] for position in positions), strict=True)
-            shared_sum = Ciphertext(*(interpolate_points(positions, half) for half in halves))
-            totals.append(sum_ciphertexts([shared_sum, sealed_share_sum]))
-        if [total.commitment for total in totals] != self.commitment_sums:
-            raise VerificationError("the releases do not add up to the ballot commitments")
+    def build_subtotal(self, opening: Opening) -> Subtotal:
+        """Return the subtotal, given the verified `opening` of `commitments[0]`."""
         dealers = self.draft.dealers
+        ballots = [dealer.ballot for dealer in dealers]
+        totals = sum_ballots(self.key, self.manifest.layout.constraints, ballots, opening)
         return Subtotal(
             self.cluster.cluster_id,
             tuple(self.draft.headers[dealer.position - 1].voter_index for dealer in dealers),
-            b"".join(compute_commitment_digest(self.manifest, item.ballot) for item in dealers),
+            b"".join(map(compute_commitment_digest, ballots)),
             encode_ciphertexts(totals),
             self.digest,
         )
@@ -192,15 +140,10 @@ class VerifiedDraft:
         verify_confirmations(
             cluster, Certificate(cluster.cluster_id, self.draft.positions, completion.confirmations)
         )
-        partial_sums = completion.partial_sums
-        verify_positions(cluster, [partial_sum.position for partial_sum in partial_sums])
-        if len(partial_sums) != cluster.threshold:
-            raise VerificationError(
-                f"evidence has {len(partial_sums)} releases, expected {cluster.threshold}"
-            )
-        return self.assemble_subtotal(
-            {item.position: self.verify_partial_sum(item) for item in partial_sums}
-        )
+        opening = decode_scalars(completion.opening, self.key.opening_size)
+        if self.key.commit_vector(opening) != self.commitments[0]:
+            raise VerificationError("the released sum does not match the ballot commitments")
+        return self.build_subtotal(opening)
 
 
 def verify_draft(
@@ -208,43 +151,34 @@ def verify_draft(
     election_key: Point,
     data: bytes,
     electorate: Electorate,
-    verified_joins: Mapping[Join, BallotPoints] = _NO_JOINS,
+    verified_joins: Mapping[Join, Point] = _NO_JOINS,
 ) -> VerifiedDraft:
     """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
 
-    `verified_joins` are joins whose signature and proofs the caller has verified itself.
+    `verified_joins` has P - M for each join whose signature and proofs the caller has verified.
     """
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
-    if draft.version < manifest.version:
-        raise VerificationError(
-            f"evidence has version {draft.version}, but the manifest has version {manifest.version}"
-        )
-    verify_set(cluster, draft.positions, is_version_1=draft.version == 1)
+    verify_set(cluster, draft.positions)
     unverified_headers = dict(enumerate(draft.headers, 1))
-    ballots = []
+    remainders = []
     for dealer in draft.dealers:
         header = draft.headers[dealer.position - 1]
-        if points := verified_joins.get(Join(header, dealer.ballot)):
+        if remainder := verified_joins.get(Join(header, dealer.ballot)):
             del unverified_headers[dealer.position]
         else:
-            points = verify_sealed_ballot(manifest, election_key, header, dealer.ballot)
-        ballots.append(points)
+            remainder = verify_sealed_ballot(manifest, election_key, header, dealer.ballot)
+        remainders.append(remainder)
         verify_deal_signature(
             cluster, dealer.position, dealer.coefficients_digest, dealer.signature
         )
     for header in unverified_headers.values():
         verify_header(manifest, header, find_join_key(electorate, header))
-    slots = range(manifest.slot_count)
-    verified_draft = VerifiedDraft(
-        manifest,
-        election_key,
-        draft,
-        compute_draft_digest(data),
-        cluster,
-        [sum_points([ballot.commitments[slot] for ballot in ballots]) for slot in slots],
-        [sum_ciphertexts([ballot.sealed_share[slot] for ballot in ballots]) for slot in slots],
-    )
+    commitments = decode_points(draft.commitments, cluster.threshold)
+    if commitments[0] != sum_points(remainders):
+        raise VerificationError("the summed commitments do not match the ballot commitments")
+    key, digest = get_ballot_key(manifest, election_key), compute_draft_digest(data)
+    verified_draft = VerifiedDraft(manifest, key, draft, digest, cluster, commitments)
     verified_draft.verify_current_keys(electorate)
     return verified_draft
 

@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from ruvera.crypto.ballot import SealedBallot
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.cluster import MemberSignature, RosterKeys
@@ -14,8 +15,7 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
 PROTOCOL_VERSION = 6
 
-# The largest frames are a Deal (40 KB) and DealerCommitments (780 KB) at 50 members and 8 options.
-MAX_DEVICE_FRAME_BYTES = 64 * 1024
+# The largest frame of any manifest is DealerCommitments, with 410 KB for 50 members.
 MAX_SERVER_FRAME_BYTES = 1024 * 1024
 
 # A gateway sends its next frame within this time, unless a frame announces a longer one.
@@ -25,13 +25,9 @@ MAX_BACKOFF_S = 5.0
 # After failed connections, Chromium delays each new WebSocket by up to 5 s more.
 MAX_RECONNECT_DELAY_S = MAX_BACKOFF_S + 5.0
 
-CHALLENGE_SIZE = 16
-
 Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 Grants = Annotated[tuple[Amended, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
-# Lobbies forward ballots unverified, in frames of a limited size. The largest part has 910 bytes.
-BallotPart = Annotated[bytes, Meta(max_length=1024)]
 DelayMs = Annotated[int, Meta(ge=0, le=60_000)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
@@ -40,25 +36,15 @@ class JoinHeader(Record, frozen=True):
     """The part of a join that clustermates see. The voter's roll key signs the other fields.
 
     `exposure_count` is the number of possibly released sums with an earlier ballot of the voter.
-    Version 1 evidence and device states hold it as a boolean.
     """
 
     voter_index: Index
     attempt: Index
     signing_key: Bytes32
     exchange_key: Bytes32
-    exposure_count: Index | bool
+    exposure_count: Index
     ballot_digest: Bytes32
     signature: Signature
-
-
-class SealedBallot(Record, frozen=True):
-    """For each slot, the ballot commitment and the share sealed under the election key."""
-
-    commitments: BallotPart
-    validity_proof: BallotPart
-    sealed_share: BallotPart
-    sealed_share_proof: BallotPart
 
 
 class Join(Record, frozen=True):
@@ -132,15 +118,11 @@ class Roster(Record, frozen=True, tag="roster"):
 
 
 class Proposal(Record, frozen=True, tag="proposal"):
-    """The proposed set, its encrypted shares for the receiver, and its summed commitments.
-
-    `commitments` is one polynomial for all slots, in which slot i has the weight `challenge**i`.
-    """
+    """The proposed set, its encrypted shares for the receiver, and its summed commitments."""
 
     cluster_id: Bytes32
     positions: Positions
     shares: bytes
-    challenge: Annotated[bytes, Meta(min_length=CHALLENGE_SIZE, max_length=CHALLENGE_SIZE)]
     commitments: bytes
 
 
@@ -298,7 +280,7 @@ class Hello(Record, frozen=True, tag="hello"):
 
 
 class Deal(Record, frozen=True, tag="deal"):
-    """Coefficient commitments, slot by slot, and one encrypted share for each position."""
+    """A threshold of coefficient commitments, and one encrypted share for each position."""
 
     cluster_id: Bytes32
     commitments: bytes
@@ -315,11 +297,10 @@ class Confirm(Record, frozen=True, tag="confirm"):
 
 
 class Release(Record, frozen=True, tag="release"):
-    """The device's sealed partial sum."""
+    """The device's partial sum, which the members' sealed pads hide."""
 
     cluster_id: Bytes32
-    ciphertexts: bytes
-    proof: bytes
+    partial_sum: bytes
 
 
 class Complaint(Record, frozen=True, tag="complaint"):

@@ -1,22 +1,14 @@
 """Creation and verification of a join."""
 
-from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from ruvera.crypto.ballot import PreparedBallot, SealedBallot, compute_ballot_sizes, verify_ballot
 from ruvera.crypto.channel import ExchangeKey
-from ruvera.crypto.elgamal import (
-    Ciphertext,
-    Opening,
-    commit_secret,
-    decode_ciphertexts,
-    encode_ciphertexts,
-    seal,
-)
-from ruvera.crypto.group import ORDER, Point, decode_points, encode_points, generate_scalar
-from ruvera.crypto.proofs import prove_ballot, prove_sealed, verify_ballot, verify_sealed
+from ruvera.crypto.commitments import CommitmentKey, get_commitment_key
+from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey, verify_signature
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -27,22 +19,7 @@ from ruvera.protocol.digests import (
     compute_join_id,
     compute_presence_digest,
 )
-from ruvera.protocol.frames import JoinHeader, PresenceProof, SealedBallot
-
-
-class BallotPoints(NamedTuple):
-    """The decoded points of a verified SealedBallot, one item for each slot."""
-
-    commitments: Sequence[Point]
-    sealed_share: Sequence[Ciphertext]
-
-
-class SealedMask(NamedTuple):
-    """The random share of a ballot that is sealed under the election key. It has no choice."""
-
-    openings: list[Opening]
-    ciphertexts: bytes
-    proof: bytes
+from ruvera.protocol.frames import JoinHeader, PresenceProof
 
 
 class PreparedJoin(NamedTuple):
@@ -50,45 +27,27 @@ class PreparedJoin(NamedTuple):
 
     signing_key: SigningKey
     exchange_key: ExchangeKey
-    context: bytes
-    mask: SealedMask
+    ballot: PreparedBallot
+
+
+def get_ballot_key(manifest: Manifest, election_key: Point) -> CommitmentKey:
+    """Return the generators of the election's ballot commitments."""
+    return get_commitment_key(election_key, manifest.layout.witness_size)
 
 
 def prepare_join(
-    manifest: Manifest, election_key: Point, voter_index: int, rng: Random
+    manifest: Manifest,
+    election_key: Point,
+    voter_index: int,
+    rng: Random,
+    ballot_class: type[PreparedBallot] = PreparedBallot,
 ) -> PreparedJoin:
-    """Return fresh keys and a fresh mask for one join of `voter_index`."""
+    """Return fresh keys and a fresh pad for one join of `voter_index`."""
     signing_key, exchange_key = SigningKey(rng.randbytes(32)), ExchangeKey(rng.randbytes(32))
     context = compute_ballot_context(manifest.digest, voter_index, signing_key.public_key)
-    mask = _seal_mask(election_key, context, manifest.slot_count, rng)
-    return PreparedJoin(signing_key, exchange_key, context, mask)
-
-
-def _seal_mask(election_key: Point, context: bytes, slot_count: int, rng: Random) -> SealedMask:
-    openings = [(generate_scalar(rng), generate_scalar(rng)) for _ in range(slot_count)]
-    ciphertexts = [seal(election_key, *opening) for opening in openings]
-    proof = prove_sealed(election_key, context, ciphertexts, openings, rng)
-    return SealedMask(openings, encode_ciphertexts(ciphertexts), proof)
-
-
-def seal_ballot(
-    election_key: Point,
-    context: bytes,
-    slot_values: Sequence[int],
-    rng: Random,
-    mask: SealedMask | None = None,
-) -> tuple[SealedBallot, list[Opening]]:
-    """Return the sealed ballot and, for each slot, the remainder to share with the cluster."""
-    masks, sealed_share, proof = mask or _seal_mask(election_key, context, len(slot_values), rng)
-    openings = [(value, generate_scalar(rng)) for value in slot_values]
-    commitments = [commit_secret(election_key, *opening) for opening in openings]
-    validity_proof = prove_ballot(election_key, context, commitments, openings, rng)
-    ballot = SealedBallot(encode_points(commitments), validity_proof, sealed_share, proof)
-    remainders = [
-        ((value - mask_value) % ORDER, (blinding - mask_blinding) % ORDER)
-        for (value, blinding), (mask_value, mask_blinding) in zip(openings, masks, strict=True)
-    ]
-    return ballot, remainders
+    key = get_ballot_key(manifest, election_key)
+    ballot = ballot_class(key, manifest.layout.constraints, context, rng)
+    return PreparedJoin(signing_key, exchange_key, ballot)
 
 
 def sign_header(manifest: Manifest, header: JoinHeader, voter_key: SigningKey) -> JoinHeader:
@@ -128,24 +87,25 @@ def verify_presence(
     verify_signature(header.signing_key, digest, proof.signature)
 
 
-def accepts_version_1_proofs(manifest: Manifest) -> bool:
-    """Return whether the election may hold joins and releases of a release before 0.4.0."""
-    return manifest.version < 3
+def is_ballot_of_header(manifest: Manifest, header: JoinHeader, ballot: SealedBallot) -> bool:
+    """Return whether `header` names `ballot`, and it has the election's sizes.
+
+    Servers hold and forward such a ballot without verifying its proofs.
+    """
+    sizes = compute_ballot_sizes(manifest.layout.constraints)
+    has_sizes = tuple(map(len, astuple(ballot))) == sizes
+    return has_sizes and compute_ballot_digest(ballot) == header.ballot_digest
 
 
 def verify_sealed_ballot(
     manifest: Manifest, election_key: Point, header: JoinHeader, ballot: SealedBallot
-) -> BallotPoints:
-    """Verify that `ballot` belongs to `header` and that both of its proofs hold."""
+) -> Point:
+    """Verify that `ballot` belongs to `header` and is valid. Return its remainder's commitment."""
     context = compute_ballot_context(manifest.digest, header.voter_index, header.signing_key)
-    is_legacy = accepts_version_1_proofs(manifest)
+    key = get_ballot_key(manifest, election_key)
     try:
-        if compute_ballot_digest(manifest, ballot) != header.ballot_digest:
+        if compute_ballot_digest(ballot) != header.ballot_digest:
             raise VerificationError("the digest differs from the signed ballot_digest")
-        commitments = decode_points(ballot.commitments, manifest.slot_count)
-        sealed_share = decode_ciphertexts(ballot.sealed_share, manifest.slot_count)
-        verify_ballot(election_key, context, commitments, ballot.validity_proof, is_legacy)
-        verify_sealed(election_key, context, sealed_share, ballot.sealed_share_proof, is_legacy)
+        return verify_ballot(key, manifest.layout.constraints, context, ballot)
     except VerificationError as error:
         raise VerificationError(f"ballot of voter {header.voter_index}: {error}") from error
-    return BallotPoints(commitments, sealed_share)

@@ -1,22 +1,15 @@
 """A device's answers to its coordinator after the deal: confirm, release, report or dissolve."""
 
-from random import Random
-
 from msgspec import Struct
 
-from ruvera.crypto.elgamal import encode_ciphertexts, seal
-from ruvera.crypto.proofs import prove_sealed
+from ruvera.crypto.group import encode_scalars
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.cluster import MemberSignature, compute_dissolve_digest
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import authenticate_signers, compute_macs
 from ruvera.protocol.device_state import Seat
-from ruvera.protocol.digests import (
-    compute_coefficients_digest,
-    compute_release_context,
-    compute_set_digest,
-)
+from ruvera.protocol.digests import compute_coefficients_digest, compute_set_digest
 from ruvera.protocol.frames import (
     Certificate,
     Complaint,
@@ -29,13 +22,7 @@ from ruvera.protocol.frames import (
     Report,
 )
 from ruvera.protocol.roster import verify_certificate, verify_permits, verify_set
-from ruvera.protocol.shares import (
-    InvalidShareError,
-    ShareExchange,
-    decode_openings,
-    encode_openings,
-    verify_deal_signature,
-)
+from ruvera.protocol.shares import InvalidShareError, ShareExchange, verify_deal_signature
 
 
 class Member(Struct, frozen=True):
@@ -45,7 +32,6 @@ class Member(Struct, frozen=True):
     seat: Seat
     exchange: ShareExchange
     signing_key: SigningKey
-    rng: Random
 
     def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Report | Dissolve:
         """Check `proposal` and sign its set. A member signs one set for a cluster, ever."""
@@ -59,10 +45,10 @@ class Member(Struct, frozen=True):
             except InvalidShareError as error:
                 return Report(proposal.cluster_id, error.position)
             partial_sum = self.exchange.sum_shares(shares)
-            if not self.exchange.matches_proposal(partial_sum, proposal):
+            if not self.exchange.matches_commitments(partial_sum, proposal.commitments):
                 return Complaint(proposal.cluster_id)
             seat.confirmed_positions = proposal.positions
-            seat.partial_sum = encode_openings(partial_sum)
+            seat.partial_sum = encode_scalars(partial_sum)
         elif seat.confirmed_positions != proposal.positions:
             raise VerificationError("the server proposed a second set for one cluster")
         macs = compute_macs(seat, proposal.positions)
@@ -91,7 +77,7 @@ class Member(Struct, frozen=True):
         )
 
     def release_sum(self, certificate: Certificate) -> Release | Dissolve | None:
-        """Seal the partial sum, if this member confirmed the set and has not dissolved."""
+        """Release the partial sum, if this member confirmed the set and has not dissolved."""
         seat = self.seat
         verify_certificate(seat.cluster, certificate, authenticate_signers(seat, certificate))
         if {seat.confirmed_positions, seat.certified_positions} - {None, certificate.positions}:
@@ -101,15 +87,9 @@ class Member(Struct, frozen=True):
             return self._sign_dissolve()
         if seat.confirmed_positions is None:
             return None
-        if not seat.has_released:  # A repetition has the same ciphertexts, so it reveals nothing.
-            verify_permits(self.manifest, certificate)
+        verify_permits(self.manifest, certificate)
         seat.has_released = True
-        election_key = self.exchange.election_key
-        openings = decode_openings(seat.partial_sum, self.exchange.slot_count)
-        ciphertexts = [seal(election_key, *opening) for opening in openings]
-        context = compute_release_context(certificate.cluster_id, seat.position)
-        proof = prove_sealed(election_key, context, ciphertexts, openings, self.rng)
-        return Release(certificate.cluster_id, encode_ciphertexts(ciphertexts), proof)
+        return Release(certificate.cluster_id, seat.partial_sum)
 
     def describe_progress(self) -> Progress | Dissolve:
         """Return what a successor needs to finish or dissolve the cluster."""

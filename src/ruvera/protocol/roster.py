@@ -59,7 +59,7 @@ def _hash_roster(
     join_ids = [compute_join_id(manifest.digest, header) for header in headers]
     roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
     keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
-    exposure_counts = tuple(int(header.exposure_count) for header in headers)
+    exposure_counts = tuple(header.exposure_count for header in headers)
     threshold = compute_threshold(manifest, len(headers))
     cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_counts, threshold)
     return cluster, join_ids
@@ -118,10 +118,10 @@ def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:
         )
 
 
-def verify_set(cluster: Cluster, positions: tuple[int, ...], is_version_1: bool = False) -> None:
+def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
     """Verify that the sum of the ballots at `positions` may leave the cluster.
 
-    Enough of them must appear in no other sum. Version 1 evidence needs only MIN_SET_SIZE.
+    Enough of them must appear in no other sum.
     """
     verify_positions(cluster, positions)
     if len(positions) < MIN_SET_SIZE:
@@ -129,7 +129,7 @@ def verify_set(cluster: Cluster, positions: tuple[int, ...], is_version_1: bool 
             f"set has {len(positions)} members, expected at least {MIN_SET_SIZE}"
         )
     counts = [cluster.exposure_counts[position - 1] for position in positions]
-    required_count = MIN_SET_SIZE if is_version_1 else compute_required_unexposed(counts)
+    required_count = compute_required_unexposed(counts)
     if counts.count(0) < required_count:
         raise VerificationError(
             f"set has {counts.count(0)} unexposed members, expected at least {required_count}"

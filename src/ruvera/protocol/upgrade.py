@@ -7,7 +7,7 @@ from ruvera.errors import VerificationError
 HELLO_HEADER = "Ruvera-Hello"
 # A browser cannot set headers. It sends the same value, percent-encoded, in this query parameter.
 FRAME_PARAMETER = "frame"
-# A Hello is under 3 KB at 8 options.
+# A larger Hello, of a ballot with over about 18 slots, follows the upgrade as a message.
 MAX_HELLO_BYTES = 4096
 
 

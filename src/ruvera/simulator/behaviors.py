@@ -1,31 +1,41 @@
 """Malicious devices. Each deviates in one step, and signs and proves everything that it can."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
-from ruvera.crypto.elgamal import Opening
-from ruvera.crypto.group import ORDER
+from ruvera.crypto.ballot import PreparedBallot, SealedBallot
+from ruvera.crypto.commitments import Opening
+from ruvera.crypto.group import Point, decode_scalars, encode_scalars
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device, Step
-from ruvera.protocol.shares import ShareExchange, decode_openings, encode_openings
+from ruvera.protocol.shares import ShareExchange
 from ruvera.simulator.workload import Behavior
 
 _FORGED_VOTE_COUNT = 1000
 
 
+class _InvalidBallot(PreparedBallot):
+    def seal_slots(self, slot_values: Sequence[int]) -> tuple[SealedBallot, Opening]:
+        return super().seal_slots([_FORGED_VOTE_COUNT, *slot_values[1:]])
+
+    def _commit_witness(self, witness: Sequence[int]) -> Point:
+        return self._key.commit_vector([*witness, self._blinding])
+
+
 class InvalidBallotDevice(Device):
     """Commits to 1,000 votes in the first slot."""
 
-    def _encode_choice(self, choice: int) -> list[int]:
-        return [_FORGED_VOTE_COUNT, *super()._encode_choice(choice)[1:]]
+    _ballot_class = _InvalidBallot
 
 
 class BadSharesDevice(Device):
     """Sends authentic shares that contradict its commitments, to one, some or all clustermates."""
 
     def _split_ballot(
-        self, exchange: ShareExchange, remainders: list[Opening]
-    ) -> tuple[bytes, list[list[Opening]]]:
-        commitments, shares = super()._split_ballot(exchange, remainders)
+        self, exchange: ShareExchange, remainder: Opening
+    ) -> tuple[bytes, list[Opening]]:
+        commitments, shares = super()._split_ballot(exchange, remainder)
         other_indexes = [index for index in range(len(shares)) if index != exchange.position - 1]
         victim_count = self._rng.choice([1, len(other_indexes) // 3, len(other_indexes)])
         for index in self._rng.sample(other_indexes, victim_count):
@@ -34,13 +44,13 @@ class BadSharesDevice(Device):
 
 
 class BadPartialSumDevice(Device):
-    """Releases a partial sum with 1,000 extra votes and a valid proof of knowledge."""
+    """Releases a partial sum with 1,000 extra votes in the first slot."""
 
     def _handle_request(self, request: frames.ClusterRequest) -> Step:
         attempt = self._get_attempt()
         if isinstance(request, frames.Certificate) and (seat := attempt.seat) and seat.partial_sum:
-            openings = decode_openings(seat.partial_sum, self._manifest.slot_count)
-            attempt.seat = replace(seat, partial_sum=encode_openings(_add_forged_votes(openings)))
+            opening = decode_scalars(seat.partial_sum, self._manifest.layout.witness_size + 1)
+            attempt.seat = replace(seat, partial_sum=encode_scalars(_add_forged_votes(opening)))
         return super()._handle_request(request)
 
 
@@ -52,5 +62,5 @@ DEVICE_CLASSES: dict[Behavior, type[Device]] = {
 }
 
 
-def _add_forged_votes(openings: list[Opening]) -> list[Opening]:
-    return [((value + _FORGED_VOTE_COUNT) % ORDER, blinding) for value, blinding in openings]
+def _add_forged_votes(opening: Opening) -> Opening:
+    return [opening[0] + _FORGED_VOTE_COUNT, *opening[1:]]

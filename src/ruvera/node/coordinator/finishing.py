@@ -69,7 +69,7 @@ class Releasing(RoundStage):
 
     def build_request(self, voter: int) -> bytes | None:
         position = self._positions.get(voter)
-        if position is None or position in self._releases.partial_sums:
+        if position is None or self._releases.has_release(position):
             return None
         certificate = replace(self._certificate, permits=self._replication.permits)
         return encode(self._confirmations.attach_macs(certificate, position))

@@ -11,7 +11,6 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
-from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
     Hello,
@@ -21,6 +20,7 @@ from ruvera.protocol.frames import (
     Refused,
 )
 from ruvera.protocol.join import (
+    is_ballot_of_header,
     verify_gateway_signature,
     verify_header,
     verify_presence,
@@ -93,7 +93,7 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     _verify_election(context, hello)
     header = hello.join.header
     # Clustermates see the header but not the ballot, so this keeps them from resuming as the voter.
-    if compute_ballot_digest(context.manifest, hello.join.ballot) != header.ballot_digest:
+    if not is_ballot_of_header(context.manifest, header, hello.join.ballot):
         raise RefusalError(RefusalReason.INVALID_BALLOT)
     try:
         voter_key = context.electorate.get_public_key(header.voter_index)
@@ -170,9 +170,9 @@ def verify_new_join(context: NodeContext, hello: Hello) -> None:
         raise UndecidedError  # The device got the key from a server whose ledger is ahead.
     try:
         verify_exchange_key(header.exchange_key)
-        points = verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)
+        remainder = verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)
     except VerificationError as error:
         raise RefusalError(RefusalReason.INVALID_BALLOT) from error
     if len(context.verified_joins) >= MAX_VERIFIED_JOIN_COUNT:
         del context.verified_joins[next(iter(context.verified_joins))]
-    context.verified_joins[hello.join] = points
+    context.verified_joins[hello.join] = remainder
