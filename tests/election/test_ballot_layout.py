@@ -3,20 +3,10 @@ from itertools import combinations, product
 import pytest
 
 from ruvera.election.ballot_layout import BallotLayout, validate_answer
-from ruvera.election.question import Question
 from ruvera.errors import InputError
+from tests.support.questions import REFERENCE, build_question
 
 COMBINER = 0x9E3779B97F4A7C15F39CC0605CEDC835
-
-
-def build_question(option_count, min_choices=1, max_choices=1, exclusive_options=()):
-    return Question(
-        text="Question",
-        options=tuple(f"option {index}" for index in range(option_count)),
-        min_choices=min_choices,
-        max_choices=max_choices,
-        exclusive_options=exclusive_options,
-    )
 
 
 def iterate_questions(option_count):
@@ -62,7 +52,7 @@ def test_validate_answer_accepts_exactly_the_allowed_answers():
 
 
 def test_reference_ballot_has_52_slots_and_3_slack_bits():
-    layout = BallotLayout([*[build_question(3)] * 13, build_question(26, 0, 7)])
+    layout = BallotLayout(REFERENCE)
     assert (layout.slot_count, layout.witness_size) == (52, 55)
 
 

@@ -30,7 +30,7 @@ from tests.support.clusters import (
 from tests.support.ledgers import LedgerBuilder
 
 MEMBER_COUNT = 11
-RANDOMIZED_REPLIES = ("hello", "deal", "release")
+RANDOMIZED_REPLIES = ("hello", "deal")
 
 
 def observe_device(
@@ -69,8 +69,8 @@ def observe_device(
 class InconsistentDealer(Device):
     """Sends position 1 the share of position 2."""
 
-    def _split_ballot(self, exchange, remainders):
-        commitments, shares = super()._split_ballot(exchange, remainders)
+    def _split_ballot(self, exchange, remainder):
+        commitments, shares = super()._split_ballot(exchange, remainder)
         return commitments, [shares[1], *shares[1:]]
 
 
@@ -288,8 +288,9 @@ def record_complete_round(recorder: Recorder) -> None:
     heartbeat = frames.Waiting(5000, False, default_next_frame_ms=500)
     recorder.add_valid("proposal after an announced frame interval", heartbeat, proposal)
     recorder.add_valid("proposal after a dissolve", dissolve, proposal)
-    recorder.add_valid("wrong challenge", replace(proposal, challenge=bytes(16)))
-    recorder.add_invalid("short challenge", replace(proposal, challenge=proposal.challenge[1:]))
+    commitments = proposal.commitments
+    recorder.add_valid("wrong commitments", replace(proposal, commitments=bytes(len(commitments))))
+    recorder.add_invalid("too few commitments", replace(proposal, commitments=commitments[65:]))
     recorder.add_invalid("set of nine", cluster.build_proposal(positions[:9], 1))
     recorder.add_invalid("unsorted set", replace(proposal, positions=positions[::-1]))
     recorder.add_invalid("set beyond the roster", replace(proposal, positions=(*positions[1:], 12)))
@@ -320,6 +321,8 @@ def record_complete_round(recorder: Recorder) -> None:
     cluster.collect_releases()
     cluster.commit_subtotal()
     recorder.add_valid("dissolve request after the release", dissolve)
+    recorder.add_valid("repeated certificate", certificate)
+    recorder.add_invalid("repeated certificate without permits", replace(certificate, permits=b""))
     recorder.add_invalid("exclusion of a counted voter", cluster.build_exclusion(certificate))
     counted = frames.Counted(create_receipt(recorder.ledger, 0))
     recorder.add_valid("receipt", counted)

@@ -6,17 +6,19 @@ from contextlib import nullcontext
 from operator import itemgetter
 from random import Random
 
+import msgspec
 import pytest
 
-from ruvera.crypto.elgamal import decode_ciphertexts
-from ruvera.crypto.group import VALUE_GENERATOR, Point, decode_points
+from ruvera.crypto.ballot import SealedBallot, verify_ballot
+from ruvera.crypto.group import VALUE_GENERATOR, Point
 from ruvera.crypto.merkle import hash_leaf, verify_inclusion, verify_multiproof
-from ruvera.crypto.proofs import verify_ballot, verify_sealed
 from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import decode_manifest
 from ruvera.election.receipt import decode_receipt, verify_receipt
 from ruvera.errors import InputError, RuveraError
 from ruvera.protocol.device import Device
+from ruvera.protocol.join import get_ballot_key
+from tests.page.ballot_vectors import seal_and_split
 from tests.page.device_vectors import observe_device
 from tests.page.vectors import VECTORS_PATH
 from tests.support.elections import ELECTION_ID
@@ -75,14 +77,23 @@ def test_multiproof_binds_every_leaf(vector):
             verify_multiproof(leaves | {index: bytes(len(root))}, *arguments)
 
 
-@pytest.mark.parametrize("vector", VECTORS["proofs"])
-def test_proofs(vector):
-    context, slot_count = b64decode(vector["context"]), vector["slotCount"]
-    ciphertexts = decode_ciphertexts(b64decode(vector["ciphertexts"]), slot_count)
-    verify_sealed(ELECTION_KEY, context, ciphertexts, b64decode(vector["sealedProof"]))
-    commitments = decode_points(b64decode(vector["commitments"]), slot_count)
-    with expect_validity(vector["isValidBallot"]):
-        verify_ballot(ELECTION_KEY, context, commitments, b64decode(vector["ballotProof"]))
+@pytest.mark.parametrize("vector", VECTORS["ballots"], ids=itemgetter("name"))
+def test_ballots(vector):
+    manifest, context = (
+        decode_manifest(vector["manifestFile"].encode()),
+        b64decode(vector["context"]),
+    )
+    key, layout = get_ballot_key(manifest, ELECTION_KEY), manifest.layout
+    for case in vector["cases"]:
+        results = seal_and_split(key, layout, context, case["slotValues"], case["memberCount"])
+        assert msgspec.to_builtins(results).items() <= case.items()
+        with expect_validity(case["answers"] is not None):
+            ballot = SealedBallot(*map(b64decode, case["ballot"]))
+            verify_ballot(key, layout.constraints, context, ballot)
+            assert layout.encode_answers(case["answers"]) == case["slotValues"]
+    for answers in vector["invalidAnswers"]:
+        with pytest.raises(InputError):
+            layout.encode_answers(answers)
 
 
 @pytest.mark.parametrize("vector", VECTORS["receipts"], ids=itemgetter("name"))

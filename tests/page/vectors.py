@@ -4,20 +4,11 @@ After a change to a format, run `python -m tests.page.vectors` and port the chan
 """
 
 from pathlib import Path
-from random import Random
 
 from msgspec.structs import replace
 
-from ruvera.crypto.elgamal import commit, encode_ciphertexts, seal
-from ruvera.crypto.group import (
-    BASE,
-    VALUE_GENERATOR,
-    encode_points,
-    encode_scalars,
-    generate_scalar,
-)
+from ruvera.crypto.group import BASE, VALUE_GENERATOR
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, iterate_proof_nodes
-from ruvera.crypto.proofs import prove_ballot, prove_sealed
 from ruvera.election.checkpoint import (
     QuorumKind,
 )
@@ -27,7 +18,7 @@ from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import Receipt, encode_receipt
 from ruvera.page.site import pin_manifest
 from ruvera.protocol.digests import compute_gateway_digest
-from ruvera.protocol.shares import encode_openings
+from tests.page.ballot_vectors import generate_ballot_vectors
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import ELECTION_ID
@@ -101,26 +92,6 @@ def generate_multiproof_vectors(hash_size: int) -> list[dict]:
     ]
 
 
-def generate_proof_vector(ledger: LedgerBuilder, values: list[int]) -> dict:
-    """Return both proofs of `values`, with the nonces that each prover drew."""
-    key, context, seed = ledger.state.election_key, ledger.rng.randbytes(32), ledger.rng.random()
-    openings = [(value, generate_scalar(ledger.rng)) for value in values]
-    commitments = [commit(key, *opening) for opening in openings]
-    ciphertexts = [seal(key, *opening) for opening in openings]
-    nonce_rng = Random(seed)
-    return {
-        "slotCount": len(values),
-        "context": context,
-        "openings": encode_openings(openings),
-        "nonces": encode_scalars(generate_scalar(nonce_rng) for _ in range(3 * len(values) + 3)),
-        "commitments": encode_points(commitments),
-        "ballotProof": prove_ballot(key, context, commitments, openings, Random(seed)),
-        "ciphertexts": encode_ciphertexts(ciphertexts),
-        "sealedProof": prove_sealed(key, context, ciphertexts, openings, Random(seed)),
-        "isValidBallot": sum(values) <= 1,
-    }
-
-
 def generate_receipt_vectors(ledger: LedgerBuilder) -> list[dict]:
     opening_receipt = create_receipt(ledger, 0)
     entry = ledger.count_ballots(range(10))
@@ -188,9 +159,7 @@ def generate_vectors() -> dict:
         "points": generate_point_vectors(),
         "merkleTrees": generate_merkle_vectors(),
         "multiproofs": generate_multiproof_vectors(32) + generate_multiproof_vectors(16),
-        "proofs": [
-            generate_proof_vector(ledger, values) for values in ([0], [1], [0, 1, 0], [1, 1])
-        ],
+        "ballots": generate_ballot_vectors(ledger),
         "receipts": generate_receipt_vectors(ledger),
         "device": generate_device_vectors(create_ledger),
     }

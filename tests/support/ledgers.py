@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ruvera.crypto import threshold
-from ruvera.crypto.elgamal import encode_ciphertexts, seal
+from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import SCALAR_SIZE, Point, generate_scalar
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.crypto.signing import SigningKey
@@ -33,6 +33,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
 from tests.support.amendments import sign_next_amendment
+from tests.support.ciphertexts import seal
 from tests.support.elections import OFFICER_KEY, TestElection
 
 

@@ -7,12 +7,12 @@ from pathlib import Path
 from random import Random
 
 from ruvera.audit.export import write_record
-from ruvera.crypto.elgamal import Opening, encode_ciphertexts, seal
-from ruvera.crypto.group import ORDER, Point
-from ruvera.crypto.proofs import prove_sealed
-from ruvera.crypto.sharing import evaluate_polynomial, generate_polynomial
+from ruvera.crypto.ballot import SealedBallot
+from ruvera.crypto.commitments import Opening
+from ruvera.crypto.group import ORDER, Point, encode_points, encode_scalars
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.amendments import AmendmentLog
+from ruvera.election.ballot_layout import Choice
 from ruvera.election.cluster import MemberSignature
 from ruvera.election.credentials import Credential
 from ruvera.election.electorate import Electorate
@@ -22,9 +22,9 @@ from ruvera.election.record import RecordChunk, generate_archive, generate_recor
 from ruvera.election.result import Tally
 from ruvera.election.roll import Roll
 from ruvera.protocol import digests, evidence
-from ruvera.protocol.frames import JoinHeader, SealedBallot
-from ruvera.protocol.join import seal_ballot, sign_header
-from ruvera.protocol.roster import Cluster, derive_cluster
+from ruvera.protocol.frames import JoinHeader
+from ruvera.protocol.join import get_ballot_key, prepare_join, sign_header
+from ruvera.protocol.roster import derive_cluster
 from ruvera.serialization import encode
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import LedgerBuilder
@@ -35,19 +35,19 @@ class _Member:
     signing_key: SigningKey
     header: JoinHeader
     ballot: SealedBallot
-    remainders: list[Opening]
+    remainder: Opening
 
 
 def create_evidence(
     manifest: Manifest,
     roll: Roll,
     key: Point,
-    votes: Sequence[tuple[Credential, int]],
+    votes: Sequence[tuple[Credential, Choice]],
     rng: Random,
 ) -> tuple[Subtotal, bytes]:
     """Return the subtotal and evidence of one cluster of (credential, choice) pairs.
 
-    Evidence holds no share, so this draws the cluster's summed polynomials directly.
+    Evidence holds no share, so this sums the members' remainders directly.
     """
     members = [_create_member(manifest, key, *vote, rng) for vote in votes]
     nonce, headers = rng.randbytes(32), tuple(member.header for member in members)
@@ -60,10 +60,14 @@ def create_evidence(
         signature = member.signing_key.sign(deal_digest)
         dealers.append(evidence.Dealer(position, member.ballot, coefficients_digest, signature))
         confirmations.append(MemberSignature(position, member.signing_key.sign(set_digest)))
-    draft = encode(evidence.Draft(evidence.EVIDENCE_VERSION, nonce, headers, tuple(dealers), b""))
-    partial_sums = _create_partial_sums(key, cluster, members, rng)
+    opening = [sum(column) % ORDER for column in zip(*(m.remainder for m in members), strict=True)]
+    commitments = encode_points([get_ballot_key(manifest, key).commit_vector(opening)])
+    commitments += encode_points([key] * (cluster.threshold - 1))
+    draft = encode(
+        evidence.Draft(evidence.EVIDENCE_VERSION, nonce, headers, tuple(dealers), commitments)
+    )
     completion = encode(
-        evidence.Completion(tuple(confirmations[: cluster.threshold]), partial_sums)
+        evidence.Completion(tuple(confirmations[: cluster.threshold]), encode_scalars(opening))
     )
     electorate = Electorate(roll, AmendmentLog(manifest))
     subtotal = evidence.verify_draft(manifest, key, draft, electorate).verify_completion(completion)
@@ -111,43 +115,19 @@ class RecordWriter:
 
 
 def _create_member(
-    manifest: Manifest, key: Point, credential: Credential, choice: int, rng: Random
+    manifest: Manifest, key: Point, credential: Credential, choice: Choice, rng: Random
 ) -> _Member:
-    signing_key, voter_index = SigningKey(rng.randbytes(32)), credential.voter_index
-    context = digests.compute_ballot_context(manifest.digest, voter_index, signing_key.public_key)
-    slot_values = [int(choice == slot + 1) for slot in range(manifest.slot_count)]
-    ballot, remainders = seal_ballot(key, context, slot_values, rng)
+    voter_index = credential.voter_index
+    signing_key, _, prepared = prepare_join(manifest, key, voter_index, rng)
+    ballot, remainder = prepared.seal_slots(manifest.layout.encode_answers(choice))
     header = JoinHeader(
         voter_index=voter_index,
         attempt=1,
         signing_key=signing_key.public_key,
         exchange_key=rng.randbytes(32),
         exposure_count=0,
-        ballot_digest=digests.compute_ballot_digest(manifest, ballot),
+        ballot_digest=digests.compute_ballot_digest(ballot),
         signature=bytes(64),
     )
     header = sign_header(manifest, header, credential.derive_signing_key(ELECTION_ID))
-    return _Member(signing_key, header, ballot, remainders)
-
-
-def _create_partial_sums(
-    key: Point, cluster: Cluster, members: Sequence[_Member], rng: Random
-) -> tuple[evidence.PartialSum, ...]:
-    polynomials = [
-        [
-            generate_polynomial(sum(scalars) % ORDER, cluster.threshold, rng)
-            for scalars in zip(*slot_remainders, strict=True)
-        ]
-        for slot_remainders in zip(*(member.remainders for member in members), strict=True)
-    ]
-    partial_sums = []
-    for position in sorted(rng.sample(cluster.positions, cluster.threshold)):
-        openings = [
-            (evaluate_polynomial(values, position), evaluate_polynomial(blindings, position))
-            for values, blindings in polynomials
-        ]
-        ciphertexts = [seal(key, *opening) for opening in openings]
-        context = digests.compute_release_context(cluster.cluster_id, position)
-        proof = prove_sealed(key, context, ciphertexts, openings, rng)
-        partial_sums.append(evidence.PartialSum(position, encode_ciphertexts(ciphertexts), proof))
-    return tuple(partial_sums)
+    return _Member(signing_key, header, ballot, remainder)

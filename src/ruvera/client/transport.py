@@ -16,7 +16,7 @@ from ruvera.net.resolver import resolve_host
 from ruvera.net.tcp_options import delay_acknowledgements, reset_on_close
 from ruvera.net.websocket import WebSocketProtocol
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
-from ruvera.protocol.upgrade import HELLO_HEADER, encode_hello_header
+from ruvera.protocol.upgrade import HELLO_HEADER, MAX_HELLO_BYTES, encode_hello_header
 
 VOTE_PATH = "/v1/vote"
 # TCP and TLS 1.3 take one round trip each. The upgrade shares the round trip of the Hello.
@@ -51,6 +51,11 @@ class _Receiver(WSListener, asyncio.Protocol):
         self.frames: deque[bytes] = deque()
         self.close_reason: str | None = None
         self.readable = asyncio.Event()
+        self.unsent_frame: bytes | None = None
+
+    def on_ws_connected(self, transport: WSTransport) -> None:
+        if self.unsent_frame is not None:
+            transport.send(WSMsgType.BINARY, self.unsent_frame)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close_reason = self.close_reason or str(exc or "the connection was closed")
@@ -74,13 +79,15 @@ class _ClientProtocol(WebSocketProtocol):
     """Also reports a failed upgrade, for which picows never calls its listener."""
 
     def __init__(self, server: ServerInfo, hello: bytes, receiver: _Receiver) -> None:
+        is_in_header = len(hello) <= MAX_HELLO_BYTES
+        receiver.unsent_frame = None if is_in_header else hello
         super().__init__(
             lambda _request, _response: receiver,
             MAX_SERVER_FRAME_BYTES,
             _READ_BUFFER_BYTES,
             format_authority(server),
             VOTE_PATH,
-            {HELLO_HEADER: encode_hello_header(hello)},
+            {HELLO_HEADER: encode_hello_header(hello)} if is_in_header else None,
         )
         self._receiver = receiver
 
@@ -98,7 +105,7 @@ class _ClientProtocol(WebSocketProtocol):
 
 
 class WebSocketConnection:
-    """A Connection whose first frame travels in the WebSocket upgrade request.
+    """A Connection whose first frame travels in the WebSocket upgrade request, if it fits.
 
     Each later frame is one binary message.
     """

@@ -141,7 +141,7 @@ class Relay:
             raise VerificationError(
                 f"server {sender} may send a relay only its own acknowledgement"
             )
-        verify_deferred_payloads(message.payloads)
+        verify_deferred_payloads(self._context.manifest, message.payloads)
         batch = self._batch
         is_first = not batch
         batch += message.items

@@ -12,12 +12,13 @@ from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import verify_submission
+from ruvera.election.limits import compute_max_subtotal_bytes
+from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
 # From about 250 entries a second, submissions wait for the next acknowledgement.
 MIN_ROUND_ENTRIES_TO_DEFER = 20
 MAX_DEFERRED_PAYLOADS = 16
-MAX_DEFERRED_PAYLOAD_BYTES = 8192
 MAX_WATCHED_PAYLOADS = 1024
 # The ages of an uncommitted submission at which it is sent again, sent to all, and deposes.
 RESEND_AGE_S = 5.0
@@ -28,10 +29,10 @@ REPEAT_INTERVAL_S = 2.0
 RELAY_AGE_S = 0.6
 
 
-def verify_deferred_payloads(payloads: tuple[bytes, ...]) -> None:
+def verify_deferred_payloads(manifest: Manifest, payloads: tuple[bytes, ...]) -> None:
     """Require that one follower may send `payloads` with an acknowledgement."""
     max_size = max(map(len, payloads), default=0)
-    if len(payloads) > MAX_DEFERRED_PAYLOADS or max_size > MAX_DEFERRED_PAYLOAD_BYTES:
+    if len(payloads) > MAX_DEFERRED_PAYLOADS or max_size > compute_max_subtotal_bytes(manifest):
         raise VerificationError(
             f"{len(payloads)} deferred entries of up to {max_size} bytes exceed the limits"
         )
@@ -91,7 +92,7 @@ class Submissions:
 
     def _can_defer(self, payload: bytes) -> bool:
         has_room = len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
-        return has_room and len(payload) <= MAX_DEFERRED_PAYLOAD_BYTES
+        return has_room and len(payload) <= compute_max_subtotal_bytes(self._context.manifest)
 
     def _send_through_relay(self, payload: bytes) -> None:
         log = self._context.log

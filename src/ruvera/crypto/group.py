@@ -137,6 +137,9 @@ class Point:
         return f"Point({self.encode().hex()})"
 
 
+IDENTITY = Point(None, _IDENTITY_ENCODING)
+
+
 def _write_coordinates(output: Any, x: Any, y: Any, _user_data: Any) -> int:
     """Replace the hash function of ECDH, so that it returns the point itself."""
     output[0] = _UNCOMPRESSED_TAG
@@ -215,7 +218,7 @@ class Generator:
     def __init__(self, point: Point) -> None:
         if point == IDENTITY:
             raise VerificationError("the identity cannot be a generator or an election key")
-        self.point = point
+        self.point: Point = point
         # A list of handles would cost three cache misses for each look-up instead of one.
         self.rows: list[Any] = []
         self.use_count = 0
@@ -311,6 +314,5 @@ def derive_generator(domain: str, *fields: int) -> Generator:
     return Generator(Point(next(filter(None, handles))))
 
 
-IDENTITY = Point(None, _IDENTITY_ENCODING)
 BASE = multiply_base(1)
 VALUE_GENERATOR = derive_generator("value-generator").point

@@ -3,6 +3,7 @@
 from collections import Counter
 from math import ceil
 
+from ruvera.crypto.group import POINT_SIZE
 from ruvera.election.manifest import Manifest
 
 MIN_SET_SIZE = 10
@@ -30,6 +31,11 @@ def compute_confirmation_quorum(manifest: Manifest, member_count: int) -> int:
     A threshold of these members still releases if fewer than a quarter of the roster do not.
     """
     return compute_threshold(manifest, member_count) + ceil(member_count / 4) - 1
+
+
+def compute_max_subtotal_bytes(manifest: Manifest) -> int:
+    """Return the limit of a subtotal's ledger entry, which has two points for each slot."""
+    return 8192 + 2 * POINT_SIZE * manifest.slot_count
 
 
 def compute_attester_count(manifest: Manifest) -> int:

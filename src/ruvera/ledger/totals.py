@@ -4,8 +4,8 @@ import math
 from copy import copy
 from functools import lru_cache
 
-from ruvera.crypto.elgamal import Ciphertext, sum_ciphertexts
-from ruvera.crypto.group import IDENTITY, POINT_SIZE, sum_encoded_points
+from ruvera.crypto.elgamal import Ciphertext, sum_ciphertexts, sum_encoded_ciphertexts
+from ruvera.crypto.group import IDENTITY
 from ruvera.election.manifest import Manifest
 
 MAX_TURNOUT_BUCKET_COUNT = 288
@@ -44,13 +44,7 @@ class EncryptedTotal:
 
 
 # The committed state sums the same batches as the speculative one, shortly afterwards.
-@lru_cache(maxsize=_CACHED_BATCH_COUNT)
-def _sum_batch(batch: tuple[bytes, ...], slot_count: int) -> tuple[Ciphertext, ...]:
-    sums = [
-        sum_encoded_points([item[offset : offset + POINT_SIZE] for item in batch])
-        for offset in range(0, 2 * slot_count * POINT_SIZE, POINT_SIZE)
-    ]
-    return tuple(map(Ciphertext, sums[::2], sums[1::2]))
+_sum_batch = lru_cache(maxsize=_CACHED_BATCH_COUNT)(sum_encoded_ciphertexts)
 
 
 class TurnoutHistogram:

@@ -19,7 +19,7 @@ from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import VerificationError
 from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import Translation
-from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
+from ruvera.protocol.sizes import compute_max_device_frame_bytes
 from ruvera.protocol.upgrade import FRAME_PARAMETER, decode_hello_header
 
 _HOST = "127.0.0.1"
@@ -77,6 +77,7 @@ class _Handlers:
         server_urls = [f"servers/{index}" for index in self._servers]
         self._files = build_site(manifest, server_urls, translations)
         self._session = session
+        self._max_frame_bytes = compute_max_device_frame_bytes(manifest)
 
     async def get_file(self, request: web.Request) -> web.Response:
         name = request.match_info["name"] or INDEX_FILE
@@ -119,7 +120,7 @@ class _Handlers:
 
     async def relay_websocket(self, request: web.Request) -> web.StreamResponse:
         server = self._get_server(request)
-        browser = web.WebSocketResponse(compress=False, max_msg_size=MAX_DEVICE_FRAME_BYTES + 1)
+        browser = web.WebSocketResponse(compress=False, max_msg_size=self._max_frame_bytes + 1)
         # Browsers run one handshake at a time for each address, so waiting for an unresponsive
         # server first would block the failover to the others.
         try:

@@ -558,9 +558,7 @@ class Device:
         if not state.encrypted_choice:
             return self._finish_cast("no_receipt")
         # A cast that was made after this join has not used its own sum yet.
-        has_used_cast = (
-            is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
-        )
+        has_used_cast = is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
         if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
             return self._finish_cast("exposed")
         self._start_attempt()

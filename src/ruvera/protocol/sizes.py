@@ -6,7 +6,7 @@ from ruvera.crypto.group import POINT_SIZE, SCALAR_SIZE
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
 
-# Bounds the fields of a frame or an entry that do not grow with the ballot.
+# Bounds the fields of a message that do not grow with the ballot.
 _FIXED_FIELDS_BYTES = 4096
 # Bounds the header, signatures and digests that accompany one ballot in a ticket or a draft.
 _JOIN_FIELDS_BYTES = 2048
@@ -31,8 +31,3 @@ def compute_max_device_frame_bytes(manifest: Manifest) -> int:
     """Return the limit of a device's frame. The largest is a Deal in the largest cluster."""
     commitments_size = POINT_SIZE * compute_threshold(manifest, MAX_CLUSTER_SIZE)
     return MAX_CLUSTER_SIZE * compute_share_size(manifest) + commitments_size + _FIXED_FIELDS_BYTES
-
-
-def compute_max_subtotal_entry_bytes(manifest: Manifest) -> int:
-    """Return the limit of a SubtotalCommitted entry without its attestations."""
-    return 2 * POINT_SIZE * manifest.slot_count + _FIXED_FIELDS_BYTES

@@ -25,7 +25,7 @@ from ruvera.errors import VerificationError
 from ruvera.net.websocket import WebSocketProtocol
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.session_state import State
-from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES, MAX_SERVER_FRAME_BYTES
+from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
 from ruvera.server.connection_pool import ConnectionPool
@@ -55,8 +55,9 @@ def is_parsable_request(header: bytes) -> bool:
 class DeviceProtocol(WebSocketProtocol):
     """One connection that requests the WebSocket upgrade.
 
-    Its read buffers never shrink, so it joins `large_connections` after LARGE_CONNECTION_BYTES.
-    The bytes of a seated device do not count, since the gateway bounds those devices.
+    Its read buffers never shrink, so it joins `large_connections` after one join and
+    LARGE_CONNECTION_BYTES. The bytes of a seated device do not count, since the gateway bounds
+    those devices.
     """
 
     def __init__(
@@ -72,9 +73,10 @@ class DeviceProtocol(WebSocketProtocol):
                 connections.append(listener)
             return listener
 
-        super().__init__(create_listener, MAX_DEVICE_FRAME_BYTES, _READ_BUFFER_BYTES)
+        super().__init__(create_listener, gateway.max_frame_bytes, _READ_BUFFER_BYTES)
         self._connections = connections
         self._large_connections = large_connections
+        self._max_small_bytes = LARGE_CONNECTION_BYTES + gateway.max_join_bytes
         self._received_byte_count = 0
 
     def connection_made(self, transport: asyncio.Transport) -> None:
@@ -91,7 +93,7 @@ class DeviceProtocol(WebSocketProtocol):
         previous_count = self._received_byte_count
         if not (self._connections and self._connections[0].is_seated):
             self._received_byte_count += nbytes
-        if previous_count <= LARGE_CONNECTION_BYTES < self._received_byte_count:
+        if previous_count <= self._max_small_bytes < self._received_byte_count:
             self._large_connections.add_transport(self._tls_transport)
         super().buffer_updated(nbytes)
 
@@ -177,7 +179,7 @@ class DeviceConnection(WSListener):
         message = (self._fragments or b"") + frame.get_payload_as_bytes()
         if frame.msg_type != expected_type or frame.rsv1 or frame.rsv2 or frame.rsv3:
             self._refuse_message(WSCloseCode.UNSUPPORTED_DATA)
-        elif len(message) > MAX_DEVICE_FRAME_BYTES:
+        elif len(message) > self._gateway.max_frame_bytes:
             self._refuse_message(WSCloseCode.MESSAGE_TOO_BIG)
         elif frame.fin:
             self._fragments, self._frame_count = None, 0

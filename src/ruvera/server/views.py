@@ -33,11 +33,12 @@ def build_subtotal_page(context: NodeContext, start: int, limit: int) -> Subtota
     """Return up to `limit` accepted subtotals, skipping the first `start`."""
     ledger_indexes = context.state.subtotal_indexes
     subtotals = []
-    ballot_count = 0
+    ballot_count = page_bytes = 0
     for ledger_index in ledger_indexes[start : start + limit]:
         subtotals.append(_build_stored_subtotal(context, ledger_index))
         ballot_count += len(subtotals[-1].voter_indexes)
-        if ballot_count >= MAX_PAGE_BALLOTS:
+        page_bytes += len(subtotals[-1].ciphertexts)
+        if ballot_count >= MAX_PAGE_BALLOTS or page_bytes >= MAX_PAGE_BYTES:
             break
     next_start = _get_next_start(start + len(subtotals), len(ledger_indexes))
     return SubtotalPage(subtotals, len(ledger_indexes), next_start)

@@ -15,12 +15,11 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.roster import build_roster
+from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import Decoder, encode
 
 # Applies to each sender, so a malicious one evicts only its own.
 MAX_ROSTER_COUNT = 32
-# A roster of 20 members with two options has 13 KB.
-MAX_ROSTER_BYTES = 2**19
 # For each sender, which could otherwise use up this server's share of the leader's queue.
 MAX_PENDING_OPENING_COUNT = 4
 
@@ -77,7 +76,7 @@ class Standby:
             self._rosters.call_when_stored(sender, message.cluster_id, build_frame, lambda: None)
 
     def _handle_roster(self, sender: int, message: StandbyRoster) -> None:
-        if len(message.start) > MAX_ROSTER_BYTES:
+        if len(message.start) > compute_max_roster_bytes(self._context.manifest):
             return
         state = self._context.state
         for key in [key for key in self._starts if state.get_cluster_end_index(key[1])]:

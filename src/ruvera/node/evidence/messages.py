@@ -1,16 +1,7 @@
 """Messages to and from the holders of evidence."""
 
-from typing import Annotated
-
-from msgspec import Meta
-
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.serialization import Bytes32, Index, Record, Signature
-
-# The draft of 50 members with 8 options has about 130 KB.
-MAX_PART_BYTES = 256 * 2**10
-
-Part = Annotated[bytes, Meta(max_length=MAX_PART_BYTES)]
 
 
 class StoreEvidence(Record, frozen=True, tag="store_evidence"):
@@ -20,8 +11,8 @@ class StoreEvidence(Record, frozen=True, tag="store_evidence"):
     """
 
     cluster_id: Bytes32
-    draft: Part | None
-    completion: Part | None
+    draft: bytes | None
+    completion: bytes | None
     should_attest: bool
     submitter: Index | None = None
 
@@ -61,8 +52,8 @@ class EvidenceResponse(Record, frozen=True, tag="evidence_response"):
     """The requested parts that the sender has."""
 
     cluster_id: Bytes32
-    draft: Part | None
-    completion: Part | None
+    draft: bytes | None
+    completion: bytes | None
 
     @property
     def is_complete(self) -> bool:

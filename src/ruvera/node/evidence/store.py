@@ -30,12 +30,13 @@ from ruvera.node.evidence.messages import (
 from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
 from ruvera.protocol.roster import find_join_key
+from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import DeleteRange, Put, Table
 
 logger = logging.getLogger(__name__)
 
 # Both limits apply to each sender, so a malicious one exhausts only its own.
-MAX_OPEN_EVIDENCE_BYTES = 16 * 2**20
+MAX_OPEN_DRAFT_COUNT = 128  # Of the largest size.
 MAX_DEFERRED_MESSAGE_COUNT = 16
 PART_OVERHEAD_BYTES = 1024
 
@@ -101,6 +102,7 @@ class EvidenceStore:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
+        self._max_part_bytes = compute_max_roster_bytes(context.manifest)
         self._uploads: dict[bytes, dict[int, _Upload]] = {}
         self._open_bytes: Counter[int] = Counter()
         self._deferred: dict[int, deque[StoreEvidence]] = defaultdict(
@@ -112,6 +114,8 @@ class EvidenceStore:
 
     def _handle_store(self, sender: int, message: StoreEvidence) -> None:
         context, cluster_id = self._context, message.cluster_id
+        if max(len(message.draft or b""), len(message.completion or b"")) > self._max_part_bytes:
+            raise VerificationError(f"a part of the evidence exceeds {self._max_part_bytes} bytes")
         if not context.replica.is_ready or context.state.get_cluster_end_index(cluster_id):
             return
         cluster = context.state.open_clusters.get(cluster_id)
@@ -161,10 +165,8 @@ class EvidenceStore:
         writes = [item for item in writes if item.key not in upload.sizes]
         sizes = {item.key: len(item.value) + PART_OVERHEAD_BYTES for item in writes}
         open_bytes = self._open_bytes[sender] + sum(sizes.values())
-        if open_bytes > MAX_OPEN_EVIDENCE_BYTES:
-            raise VerificationError(
-                f"its open clusters have over {MAX_OPEN_EVIDENCE_BYTES} bytes of evidence"
-            )
+        if open_bytes > (max_bytes := MAX_OPEN_DRAFT_COUNT * self._max_part_bytes):
+            raise VerificationError(f"its open clusters have over {max_bytes} bytes of evidence")
         self._open_bytes[sender] = open_bytes
         upload.draft = draft
         upload.sizes |= sizes

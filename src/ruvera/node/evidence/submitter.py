@@ -11,13 +11,11 @@ from msgspec.structs import replace
 
 from ruvera.election.checkpoint import ServerSignature
 from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted, Verdict, encode_entry
+from ruvera.election.limits import compute_max_subtotal_bytes
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.messages import AttestationCopy
 from ruvera.serialization import encode
-
-# The entry of 50 members with 8 options has under 3 KB.
-MAX_ENTRY_BYTES = 8192
 
 
 @dataclass(slots=True)
@@ -42,8 +40,9 @@ class SubtotalSubmitter:
         cluster = context.state.open_clusters.get(message.cluster_id)
         if cluster is None or not {sender, context.runtime.server_index} <= set(cluster.holders):
             return
-        if message.entry is not None and len(encode(message.entry)) > MAX_ENTRY_BYTES:
-            raise VerificationError(f"an attestation's entry exceeds {MAX_ENTRY_BYTES} bytes")
+        max_bytes = compute_max_subtotal_bytes(context.manifest)
+        if message.entry is not None and len(encode(message.entry)) > max_bytes:
+            raise VerificationError(f"an attestation's entry exceeds {max_bytes} bytes")
         submission = self._submissions[message.cluster_id]
         if sender in submission.attestations:
             return

@@ -29,6 +29,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol import frames
 from ruvera.protocol.frames import RefusalReason
+from ruvera.protocol.sizes import compute_max_device_frame_bytes, compute_max_join_bytes
 from ruvera.runtime import ConditionalTimer, call_periodically
 
 # Open pages leave the leader before they cast, and gradually, since a new leader is busy.
@@ -48,6 +49,8 @@ class Gateway:
         clock: ElectionClock,
     ) -> None:
         self.deadlines = Deadlines(context.runtime, self._handle_deadline)
+        self.max_frame_bytes = compute_max_device_frame_bytes(context.manifest)
+        self.max_join_bytes = compute_max_join_bytes(context.manifest)
         self._context = context
         self._runtime = runtime = context.runtime
         self._placement = placement

@@ -33,6 +33,7 @@ class SessionOwner(Protocol):
     """The gateway, as its sessions see it."""
 
     deadlines: "Deadlines[Session]"
+    max_frame_bytes: int
 
     @property
     def heartbeat_policy(self) -> HeartbeatPolicy:
@@ -153,7 +154,7 @@ class Session:
 
     def _decode_frame(self, data: bytes) -> frames.DeviceFrame:
         self._frame_count += 1
-        if self._frame_count > self._frame_budget or len(data) > frames.MAX_DEVICE_FRAME_BYTES:
+        if self._frame_count > self._frame_budget or len(data) > self._owner.max_frame_bytes:
             raise VerificationError("the device exceeded its frame limits")
         frame = frames.decode_device_frame(data)
         if isinstance(frame, frames.Open) and self._frame_count > 1:

@@ -33,10 +33,13 @@ from ruvera.node.lobby.seating import (
 )
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.lobby.wait_record import WaitRecord
+from ruvera.protocol.sizes import compute_max_join_bytes
 from ruvera.runtime import call_periodically
 
-# These fit into a peer frame, and include the largest reserve. Gateways repeat any others.
+# These include the largest reserve. Gateways repeat any others.
 MAX_HANDOVER_COUNT = 1500
+# Fits into a peer frame.
+MAX_HANDOVER_BYTES = 6 * 2**20
 # No honest root's hold is longer.
 MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
 
@@ -262,7 +265,8 @@ class Lobby:
             return
         for voter in voters:
             del self._pool.voters[voter.ticket.voter_index]
-        voters = voters[:MAX_HANDOVER_COUNT]
+        fitting_count = MAX_HANDOVER_BYTES // compute_max_join_bytes(self._context.manifest)
+        voters = voters[: min(MAX_HANDOVER_COUNT, fitting_count)]
         tickets = tuple(
             replace(voter.ticket, waited_ms=_convert_to_ms(now_s - voter.joined_s))
             for voter in voters

@@ -20,8 +20,7 @@ from ruvera.node.timing import (
     ROUND_TIMEOUT_S,
     TICKET_LIFETIME_S,
 )
-from ruvera.protocol.digests import compute_ballot_digest
-from ruvera.protocol.join import verify_header, verify_presence
+from ruvera.protocol.join import is_ballot_of_header, verify_header, verify_presence
 
 MAX_TICKET_COUNT = 10_000
 # Reports and absences cannot be verified, so they delay a voter by at most this time.
@@ -35,7 +34,7 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
         raise VerificationError(f"the ticket's gateway {ticket.gateway} is not in the manifest")
     if header.voter_index >= context.state.amendments.index_count:
         raise VerificationError(f"the ticket's voter {header.voter_index} is not on the roll")
-    if compute_ballot_digest(manifest, ticket.join.ballot) != header.ballot_digest:
+    if not is_ballot_of_header(manifest, header, ticket.join.ballot):
         raise VerificationError(f"the ticket of voter {header.voter_index} has an unsigned ballot")
     verify_exchange_key(header.exchange_key)
     key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
