@@ -152,7 +152,7 @@ def test_dropped_or_duplicated_evidence(record_path, position, copy_count, expec
     assert expected_fault in message
 
 
-@pytest.mark.parametrize("item_name", ["ballot of voter 13", "join of voter 13", "release of"])
+@pytest.mark.parametrize("item_name", ["ballot of voter 13", "join of voter 13", "released sum"])
 def test_changed_proof_in_evidence(record_path, item_name):
     with edit_lines(record_path / "evidence.jsonl") as lines:
         data = b64decode(lines[1]["evidence"])
@@ -161,7 +161,7 @@ def test_changed_proof_in_evidence(record_path, item_name):
         proof = {
             "ballot of voter 13": draft.dealers[3].ballot.validity_proof,
             "join of voter 13": draft.headers[3].signature,
-            "release of": decode_completion(evidence.completion).partial_sums[0].proof,
+            "released sum": decode_completion(evidence.completion).opening,
         }[item_name]
         changed_proof = proof[:-1] + bytes([proof[-1] ^ 1])
         lines[1]["evidence"] = b64encode(data.replace(proof, changed_proof)).decode()

@@ -17,7 +17,9 @@ from ruvera.crypto.group import (
     IDENTITY,
     ORDER,
     VALUE_GENERATOR,
+    Generator,
     Point,
+    combine_encoded_points,
     combine_generators,
     decode_points,
     decode_scalars,
@@ -68,7 +70,8 @@ def test_generated_scalars_are_reduced_and_nonzero():
 @given(unreduced_scalars, unreduced_scalars, points)
 def test_window_tables_match_multiplication(left, right, addend):
     expected = BASE * left + VALUE_GENERATOR * right + addend
-    assert combine_generators([(BASE, left), (VALUE_GENERATOR, right)], addend) == expected
+    terms = [(Generator(BASE), left), (group.derive_generator("value-generator"), right)]
+    assert combine_generators(terms, addend) == expected
 
 
 @reproducible
@@ -105,7 +108,7 @@ def test_invalid_scalar_is_rejected(data):
 
 def test_identity_is_no_generator():
     with pytest.raises(VerificationError, match="identity"):
-        combine_generators([(IDENTITY, 1)])
+        Generator(IDENTITY)
 
 
 def test_value_generator_is_a_hash_output():
@@ -124,12 +127,12 @@ def test_hash_fields_distinguishes_field_boundaries():
 
 
 def test_window_table_grows_by_one_row_after_a_ballot_and_changes_no_result():
-    generator, rng, row_counts = multiply_base(20270108), Random(1), []
+    generator, rng, row_counts = Generator(multiply_base(20270108)), Random(1), []
     scalars = [rng.getrandbits(300) for _ in range(group.MAX_USES_WITHOUT_TABLE + 32)]
     edge_scalars = [0, 1, 255, 256, 2**248, ORDER - 1, ORDER, -1]
     for scalar in [*edge_scalars, *scalars, *edge_scalars]:
-        assert combine_generators([(generator, scalar)]) == generator * scalar
-        row_counts.append(len(group._get_window_table(generator).rows))
+        assert combine_generators([(generator, scalar)]) == generator.point * scalar
+        row_counts.append(len(generator.rows))
     assert row_counts == [0] * group.MAX_USES_WITHOUT_TABLE + list(range(1, 33)) + [32] * 16
 
 
@@ -140,3 +143,37 @@ def test_sum_of_encodings_equals_the_sum_of_points():
         assert sum_encoded_points(encodings) == sum_points(points[:count])
     with pytest.raises(VerificationError, match="summand"):
         sum_encoded_points([BASE.encode(), BASE.encode()[:-1] + b"\0"])
+
+
+def test_one_call_adds_at_most_one_table_row():
+    generators = [Generator(multiply_base(index)) for index in range(1, 6)]
+    for _ in range(group.MAX_USES_WITHOUT_TABLE + 3):
+        combine_generators((generator, 5) for generator in generators)
+    assert sum(len(generator.rows) for generator in generators) == 3
+
+
+@reproducible
+@given(st.lists(st.tuples(points, scalars | st.sampled_from([0, 1])), max_size=5))
+def test_combination_of_encodings_equals_that_of_points(terms):
+    result = combine_encoded_points([point.encode() for point, _ in terms], [s for _, s in terms])
+    assert result == sum_points(point * scalar for point, scalar in terms)
+
+
+@pytest.mark.parametrize("data", [b"\x06" + BASE.encode()[1:], BASE.encode()[:-1] + b"\x00"])
+def test_combination_of_encodings_rejects_an_invalid_point(data):
+    with pytest.raises(VerificationError):
+        combine_encoded_points([BASE.encode(), data], [1, 2])
+
+
+@reproducible
+@given(points)
+def test_compressed_encoding_round_trips(point):
+    assert Point.decode_compressed(point.encode_compressed()) == point
+
+
+@pytest.mark.parametrize(
+    "data", [b"", BASE.encode(), BASE.encode()[:33], b"\x02" + bytes(32), b"\x02" + b"\xff" * 32]
+)
+def test_invalid_compressed_point_is_rejected(data):
+    with pytest.raises(VerificationError):
+        Point.decode_compressed(data)

@@ -4,11 +4,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from ruvera.crypto.commitments import get_commitment_key
 from ruvera.crypto.elgamal import (
-    commit,
     decode_ciphertexts,
     encode_ciphertexts,
-    seal,
     sum_ciphertexts,
 )
 from ruvera.crypto.group import ORDER, VALUE_GENERATOR, multiply_base
@@ -21,6 +20,7 @@ from ruvera.crypto.sharing import (
     interpolate_points,
 )
 from ruvera.errors import VerificationError
+from tests.support.ciphertexts import seal
 from tests.support.strategies import reproducible, rngs, scalars
 
 SECRET_KEY = 3**150
@@ -53,8 +53,10 @@ def test_inverse_weights_invert_weights(positions):
 @given(st.lists(st.tuples(scalars, scalars), min_size=1, max_size=8), st.integers(0, 200))
 def test_share_opens_evaluated_commitments(openings, position):
     share = [evaluate_polynomial(column, position) for column in zip(*openings, strict=True)]
-    commitments = [commit(KEY, *opening) for opening in openings]
-    assert evaluate_commitments(commitments, position) == commit(KEY, *share)
+    commitments = [get_commitment_key(KEY, 1).commit_value(*opening) for opening in openings]
+    assert evaluate_commitments(commitments, position) == get_commitment_key(KEY, 1).commit_vector(
+        share
+    )
 
 
 @pytest.mark.parametrize("positions", [(), (0, 1), (-1, 2), (1, 2, 1)])

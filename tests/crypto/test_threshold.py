@@ -5,9 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.crypto import threshold
-from ruvera.crypto.elgamal import seal
 from ruvera.crypto.group import BASE, ORDER, POINT_SIZE, Point, generate_scalar, multiply_base
 from ruvera.errors import VerificationError
+from tests.support.ciphertexts import seal
 from tests.support.ledgers import corrupt_key_share
 
 SERVER_COUNT = 5

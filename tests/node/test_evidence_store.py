@@ -13,6 +13,7 @@ from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
+from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import DeleteRange, Put, Table
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
@@ -146,7 +147,10 @@ def test_completion_is_not_acknowledged_after_its_draft_was_rejected(election):
 
 def test_sender_exhausts_only_its_own_limit_and_an_abort_frees_it(election, monkeypatch):
     monkeypatch.setattr("ruvera.ledger.suspensions.SUSPENSION_SCORE", 100)
-    monkeypatch.setattr(store, "MAX_OPEN_EVIDENCE_BYTES", 3 * (store.PART_OVERHEAD_BYTES + 1))
+    monkeypatch.setattr(store, "MAX_OPEN_DRAFT_COUNT", 3)
+    monkeypatch.setattr(
+        store, "PART_OVERHEAD_BYTES", compute_max_roster_bytes(election.manifest) - 1
+    )
     open_cluster(election, coordinator=1)
     messages = [StoreEvidence(CLUSTER_ID, bytes([index]), None, False) for index in range(20)]
     assert len(send_messages(election, 1, *messages)) == 3

@@ -1,8 +1,8 @@
 """An adversary with every server's key and all traffic, who solves for the ballots.
 
-It decrypts each sealed share and each release. Every plaintext is a linear equation in the voters'
-ballots, the sealed masks and the dealers' polynomial coefficients. Gaussian elimination of the
-masks and coefficients leaves everything that follows about the ballots. The model assumes no
+It decrypts each sealed pad and reads each release. Every value is a linear equation in the voters'
+ballots, the sealed pads and the dealers' polynomial coefficients. Gaussian elimination of the
+pads and coefficients leaves everything that follows about the ballots. The model assumes no
 set rule and no freshness rule, and covers one slot.
 """
 
@@ -10,7 +10,14 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from ruvera.crypto.elgamal import decode_ciphertexts
-from ruvera.crypto.group import IDENTITY, ORDER, Point, multiply_base
+from ruvera.crypto.group import (
+    IDENTITY,
+    ORDER,
+    VALUE_GENERATOR,
+    Point,
+    decode_scalars,
+    multiply_base,
+)
 from ruvera.crypto.sharing import compute_lagrange_weights
 from ruvera.crypto.threshold import recover_key_share
 from ruvera.election.identity import ServerIdentity
@@ -18,7 +25,7 @@ from ruvera.ledger.state import ElectionState
 from ruvera.protocol import frames
 from ruvera.protocol.roster import derive_cluster
 
-# A ballot is named by its voter index, and an attempt's mask (degree 0) or coefficient by
+# A ballot is named by its voter index, and an attempt's pad (degree 0) or coefficient by
 # (signing key, degree).
 Variable = int | tuple[bytes, int]
 
@@ -65,7 +72,9 @@ class Adversary:
         """Record a frame to or from the device whose current join is `join`."""
         match frame:
             case frames.Hello():
-                self._add_equation({(join.header.signing_key, 0): 1}, join.ballot.sealed_share)
+                [(ephemeral, commitment)] = decode_ciphertexts(join.ballot.sealed_pad, 1)
+                pad = commitment - ephemeral * self._secret_key
+                self._equations.append(Equation({(join.header.signing_key, 0): 1}, pad))
             case frames.Roster():
                 headers = [member.header for member in frame.members]
                 cluster = derive_cluster(self._manifest, frame.nonce, headers)
@@ -73,7 +82,8 @@ class Adversary:
             case frames.Certificate():
                 self._certificates[join.header] = frame
             case frames.Release():
-                self._add_equation(self._model_release(join.header, frame), frame.ciphertexts)
+                value = VALUE_GENERATOR * decode_scalars(frame.partial_sum, 2)[0]
+                self._equations.append(Equation(self._model_release(join.header, frame), value))
 
     def derive_ballot_sums(self) -> list[Equation]:
         """Return equations in ballots alone that span every such equation the traffic implies."""
@@ -106,10 +116,6 @@ class Adversary:
             for degree in range(1, coefficient_count):
                 weights[dealer.signing_key, degree] = position**degree
         return weights
-
-    def _add_equation(self, weights: dict[Variable, int], ciphertexts: bytes) -> None:
-        [(ephemeral, commitment)] = decode_ciphertexts(ciphertexts, 1)
-        self._equations.append(Equation(weights, commitment - ephemeral * self._secret_key))
 
 
 def solve_ballots(sums: Iterable[Equation]) -> dict[Variable, Point]:

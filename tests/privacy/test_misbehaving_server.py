@@ -11,7 +11,7 @@ from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
-from ruvera.protocol.shares import compute_share_size
+from ruvera.protocol.sizes import compute_share_size
 from ruvera.serialization import encode
 from tests.support.clusters import ScriptedCluster, create_open_ledger, create_receipt, start_voters
 
@@ -193,7 +193,7 @@ def test_set_padded_with_members_who_never_dealt_gets_no_confirmation(voters):
 
 
 def test_provoked_reports_reveal_only_a_position(cluster):
-    share_size = compute_share_size(1)
+    share_size = compute_share_size(cluster.ledger.manifest)
     for position, voter in cluster.members.items():
         proposal = cluster.build_proposal(cluster.members, position)
         corrupted = replace(proposal, shares=bytes(share_size) + proposal.shares[share_size:])

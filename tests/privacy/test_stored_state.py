@@ -2,22 +2,18 @@
 
 from contextlib import suppress
 from itertools import pairwise
-from random import Random
 
 import msgspec
 import pytest
 
+from ruvera.crypto.ballot import decode_remainder_commitment
 from ruvera.crypto.channel import decrypt_once
-from ruvera.crypto.elgamal import commit, decode_ciphertexts
-from ruvera.crypto.group import Point
-from ruvera.election.credentials import parse_code
-from ruvera.election.manifest import load_manifest
+from ruvera.crypto.commitments import get_commitment_key
+from ruvera.crypto.constraints import ConstraintSystem
 from ruvera.errors import VerificationError
-from ruvera.protocol.device import Device
 from ruvera.protocol.device_state import StateCipher, decode_device_state
 from ruvera.protocol.pair_keys import derive_share_key
-from ruvera.protocol.shares import decode_openings, get_share
-from tests.compatibility.test_releases import RELEASE_DIRECTORIES, extract_election
+from ruvera.protocol.shares import get_share
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters
 
 
@@ -31,23 +27,22 @@ def list_blocks(value):
 
 def has_remainder(blocks, election_key, ballot):
     """Return whether `blocks` open the part of `ballot` that the election key does not decrypt."""
-    [sealed_share] = decode_ciphertexts(ballot.sealed_share, 1)
-    remainder = Point.decode(ballot.commitments) - sealed_share.commitment
+    remainder = decode_remainder_commitment(ConstraintSystem(1), ballot)
+    key = get_commitment_key(election_key, 1)
     return any(
-        commit(election_key, *decode_openings(value + blinding, 1)[0]) == remainder
-        for value, blinding in pairwise(blocks)
+        key.commit_vector(pair) == remainder for pair in pairwise(map(int.from_bytes, blocks))
     )
 
 
-def list_decryptable_shares(state, seat, slot_count=1):
+def list_decryptable_shares(state, seat):
     """Return the receivers whose share a value in `state` decrypts, as a key or a pair secret."""
-    receivers = set()
+    receivers, share_size = set(), len(seat.deal.shares) // seat.cluster.size
     for block in list_blocks(msgspec.msgpack.decode(state)):
         for receiver in seat.cluster.positions:
             derived_key = derive_share_key(block, seat.cluster.cluster_id, seat.position, receiver)
             for key in (block, derived_key):
                 with suppress(VerificationError):
-                    decrypt_once(key, get_share(seat.deal.shares, receiver - 1, slot_count))
+                    decrypt_once(key, get_share(seat.deal.shares, receiver - 1, share_size))
                     receivers.add(receiver)
     return sorted(receivers)
 
@@ -99,22 +94,3 @@ def test_states_for_two_choices_differ_only_in_random_bytes(create_voter):
         fields = msgspec.msgpack.decode(voter.state) | {"began_at_s": 0, "cast_at_s": 0}
         descriptions.append(describe_value(fields))
     assert descriptions[0] == descriptions[1]
-
-
-# Since 0.5.0, state.bin wraps the state in checksummed copies, and this test reads it directly.
-OLD_LAYOUT_RELEASES = [path for path in RELEASE_DIRECTORIES if path.name != "release-0.5.0"]
-
-
-@pytest.mark.parametrize("release", OLD_LAYOUT_RELEASES, ids=lambda path: path.name)
-def test_opening_an_old_state_removes_its_pair_secrets(release, tmp_path):
-    voters = extract_election(release, "open", tmp_path)
-    manifest = load_manifest(tmp_path / "election")
-    voter = next(voter for voter in voters if voter["stage"] == "dealt")
-    [path] = tmp_path.glob(f"devices/*-voter-{voter['voter_index']}/state.bin")
-    old_state = path.read_bytes()
-    state = Device(manifest, None, parse_code(voter["code"]), old_state, Random(0)).open().state
-    seat = decode_device_state(state).attempt.seat
-    had_pair_secrets = msgspec.msgpack.decode(old_state)["version"] == 1
-    old_receivers = list_decryptable_shares(old_state, seat, manifest.slot_count)
-    assert len(old_receivers) == (seat.cluster.size if had_pair_secrets else 1)
-    assert list_decryptable_shares(state, seat, manifest.slot_count) == [seat.position]

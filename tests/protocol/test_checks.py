@@ -4,13 +4,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from ruvera.crypto.hashing import hash_fields
 from ruvera.election.cluster import MemberSignature
 from ruvera.errors import InputError, VerificationError
-from ruvera.protocol import digests, frames
+from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.device_state import StateCipher
-from ruvera.protocol.evidence import PartialSum, verify_draft
+from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import verify_sealed_ballot
 from ruvera.protocol.roster import derive_cluster
 from ruvera.protocol.upgrade import MAX_HELLO_BYTES, decode_hello_header, encode_hello_header
@@ -77,15 +76,6 @@ def test_deal_signature_covers_the_shares(cluster):
     cluster.deals.add_deal(1, deal)
 
 
-def test_election_of_version_2_keeps_the_digests_of_its_stored_joins_and_deals(cluster):
-    manifest, ballot = replace(cluster.ledger.manifest, version=2), cluster.members[1].join.ballot
-    expected = hash_fields("ballot", ballot.commitments, ballot.sealed_share)
-    assert digests.compute_ballot_digest(manifest, ballot) == expected
-    shares_digest = digests.compute_shares_digest(manifest, b"shares")
-    expected = hash_fields("coefficients", b"commitments")
-    assert digests.compute_coefficients_digest(b"commitments", shares_digest) == expected
-
-
 @pytest.mark.parametrize("cluster_id", EXTREME_DIGESTS)
 def test_request_for_another_cluster_is_refused(cluster, cluster_id):
     cluster.collect_deals([1])
@@ -126,13 +116,9 @@ def test_certificate_and_completion_hold_exactly_a_threshold(cluster):
     assert_refused(cluster.members[1], certificate, "9 signatures")
     ledger, data = cluster.ledger, encode(cluster.draft)
     draft = verify_draft(ledger.manifest, ledger.state.election_key, data, cluster.electorate)
-    partial_sums = [
-        PartialSum(position, release.ciphertexts, release.proof)
-        for position, release in cluster.broadcast_frame(cluster.certificate).items()
-    ]
     for count in (7, 9):
-        completion = replace(cluster.completion, partial_sums=partial_sums[:count])
-        with pytest.raises(VerificationError, match=f"{count} releases"):
+        completion = replace(cluster.completion, confirmations=signatures[:count])
+        with pytest.raises(VerificationError, match=f"{count} signatures"):
             draft.verify_completion(encode(completion))
 
 

@@ -330,9 +330,9 @@ def test_quorums_need_four_accomplices_and_survive_a_quarter(ledger, member_coun
 
 def test_complaint_identifies_the_dealer_of_an_invalid_share(ledger):
     class InvalidDealer(Device):
-        def _split_ballot(self, exchange, remainders):
-            commitments, shares = super()._split_ballot(exchange, remainders)
-            return commitments, [[(1, 1)], *shares[1:]]
+        def _split_ballot(self, exchange, remainder):
+            commitments, shares = super()._split_ballot(exchange, remainder)
+            return commitments, [[1, 1], *shares[1:]]
 
     dealer = LocalVoter(ledger, 11, InvalidDealer)
     dealer.cast_ballot(0)
@@ -352,7 +352,7 @@ def test_invalid_choice_is_an_input_error(ledger, choice, message):
 
 
 @pytest.mark.parametrize(
-    ("change", "message"), [({"version": 3}, "version 3"), ({"voter_index": 1}, "another")]
+    ("change", "message"), [({"version": 4}, "version 4"), ({"voter_index": 1}, "another")]
 )
 def test_incompatible_state_is_an_input_error(ledger, change, message):
     [voter] = start_voters(ledger, [0])

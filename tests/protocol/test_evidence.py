@@ -1,27 +1,22 @@
 """The coordinator's checks of deals and releases, and the verification of evidence."""
 
-import dataclasses
-from random import Random
-
 import pytest
 from msgspec.structs import replace
 
-from ruvera.crypto.elgamal import encode_ciphertexts, seal
-from ruvera.crypto.group import BASE
-from ruvera.crypto.proofs import prove_sealed
+from ruvera.crypto.group import BASE, encode_scalars
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
-from ruvera.protocol.digests import compute_release_context
 from ruvera.protocol.evidence import (
-    PartialSum,
     compute_draft_digest,
     encode_evidence,
     verify_draft,
     verify_evidence,
 )
+from ruvera.protocol.join import get_ballot_key
 from ruvera.serialization import encode
+from ruvera.simulator.behaviors import InvalidBallotDevice
 from tests.support.amendments import sign_next_amendment
 from tests.support.clusters import (
     LocalVoter,
@@ -30,25 +25,18 @@ from tests.support.clusters import (
     start_exposed_voters,
     start_voters,
 )
-from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder
-from tests.support.version_1_proofs import prove_version_1_ballot, prove_version_1_sealed
-
-
-class InflatedBallotDevice(Device):
-    def _encode_choice(self, choice):
-        return [1000]
 
 
 class InflatedSharesDevice(Device):
-    def _split_ballot(self, exchange, remainders):
-        inflated = [(value + 1000, blinding) for value, blinding in remainders]
-        return super()._split_ballot(exchange, inflated)
+    def _split_ballot(self, exchange, remainder):
+        inflated = [remainder[0] + 1000, *remainder[1:]]
+        commitments, shares = super()._split_ballot(exchange, inflated)
+        return exchange.key.commit_vector(inflated).encode() + commitments[65:], shares
 
 
 class HighDegreeDevice(Device):
-    def _split_ballot(self, exchange, remainders):
-        commitments, shares = super()._split_ballot(exchange, remainders)
+    def _split_ballot(self, exchange, remainder):
+        commitments, shares = super()._split_ballot(exchange, remainder)
         return commitments + BASE.encode(), shares
 
 
@@ -67,15 +55,6 @@ def verify_cluster(cluster, draft=None, completion=None, **subtotal_changes):
     verify_evidence(
         ledger.manifest, ledger.state.election_key, subtotal, evidence, ledger.election.electorate
     )
-
-
-def create_incorrect_release(cluster, position):
-    """Return a release with a valid proof of a value that is not the member's partial sum."""
-    key = cluster.ledger.state.election_key
-    ciphertexts = [seal(key, 1000, 7)]
-    context = compute_release_context(cluster.cluster_id, position)
-    proof = prove_sealed(key, context, ciphertexts, [(1000, 7)], Random(0))
-    return frames.Release(cluster.cluster_id, encode_ciphertexts(ciphertexts), proof)
 
 
 def copy_second_field(items, field_name):
@@ -99,7 +78,6 @@ def test_evidence_proves_every_field_of_the_subtotal(cluster, field_name):
         ("draft", "headers"),
         ("draft", "dealers"),
         ("completion", "confirmations"),
-        ("completion", "partial_sums"),
     ],
 )
 def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list_name):
@@ -112,7 +90,7 @@ def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list
             verify_cluster(cluster, **{part_name: replace(part, **{list_name: variant})})
 
 
-@pytest.mark.parametrize("version", [0, 1, 2, 4])
+@pytest.mark.parametrize("version", [0, 1, 3, 5])
 def test_version_that_the_manifest_does_not_allow_is_rejected(cluster, version):
     with pytest.raises(VerificationError, match=f"evidence has version {version}"):
         verify_cluster(cluster, draft=replace(cluster.draft, version=version))
@@ -132,43 +110,6 @@ def test_unbalanced_draft_is_rejected():
         verify_first_draft(cluster, range(1, 15), ledger.election.electorate)
 
 
-def test_version_1_draft_needs_only_ten_unexposed_members():
-    election = create_test_election(3, 20)
-    manifest = replace(election.manifest, version=1, officer_key=None)
-    ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest))
-    ledger.open_election()
-    cluster = ScriptedCluster(start_exposed_voters(ledger, [0] * 10 + [1] * 10))
-    cluster.collect_deals()
-    electorate = ledger.election.electorate
-    assert verify_first_draft(cluster, range(1, 21), electorate, version=1).cluster.threshold == 14
-    with pytest.raises(VerificationError, match="9 unexposed"):
-        verify_first_draft(cluster, range(2, 21), electorate, version=1)
-    with pytest.raises(VerificationError, match="10 unexposed"):
-        verify_first_draft(cluster, range(1, 21), electorate)
-
-
-@pytest.mark.parametrize(
-    ("prover_name", "prover", "reason"),
-    [
-        ("join.prove_ballot", prove_version_1_ballot, "ballot of voter 0"),
-        ("join.prove_sealed", prove_version_1_sealed, "ballot of voter 0"),
-        ("member.prove_sealed", prove_version_1_sealed, "release of position 1"),
-    ],
-)
-def test_only_an_older_election_accepts_version_1_proofs(monkeypatch, prover_name, prover, reason):
-    def assemble_subtotal(manifest_version):
-        election = create_test_election(3, 10)
-        manifest = replace(election.manifest, version=manifest_version)
-        ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest))
-        ledger.open_election()
-        ScriptedCluster(start_voters(ledger, range(10))).assemble_subtotal()
-
-    monkeypatch.setattr(f"ruvera.protocol.{prover_name}", prover)
-    assemble_subtotal(2)
-    with pytest.raises(VerificationError, match=reason):
-        assemble_subtotal(3)
-
-
 def test_voter_with_a_revoked_code_may_be_in_the_roster_but_not_in_the_set(cluster):
     manifest, electorate = cluster.ledger.manifest, cluster.ledger.election.electorate
     revocation = sign_next_amendment(AmendmentLog(manifest), AmendmentKind.REVOKE, voter_index=1)
@@ -186,31 +127,37 @@ def test_header_with_a_forged_signature_is_rejected_outside_the_set_too(cluster)
         verify_first_draft(cluster, range(1, 12), electorate, headers=headers)
 
 
-def test_evidence_with_an_incorrect_release_is_rejected(cluster):
-    release = create_incorrect_release(cluster, 1)
-    partial_sums = (
-        PartialSum(1, release.ciphertexts, release.proof),
-        *cluster.completion.partial_sums[1:],
-    )
-    with pytest.raises(VerificationError, match="do not add up"):
-        verify_cluster(cluster, completion=replace(cluster.completion, partial_sums=partial_sums))
+def test_evidence_with_an_incorrect_sum_is_rejected(cluster):
+    completion = replace(cluster.completion, opening=encode_scalars([1000, 7]))
+    with pytest.raises(VerificationError, match="released sum does not match"):
+        verify_cluster(cluster, completion=completion)
+
+
+def test_draft_whose_commitments_are_of_other_ballots_is_rejected(cluster):
+    """A coordinator knows an opening of its own commitment, so that would let it add votes."""
+    key = get_ballot_key(cluster.ledger.manifest, cluster.ledger.state.election_key)
+    commitments = key.commit_vector([1000, 7]).encode() + cluster.draft.commitments[65:]
+    with pytest.raises(VerificationError, match="summed commitments do not match"):
+        verify_cluster(
+            cluster,
+            replace(cluster.draft, commitments=commitments),
+            replace(cluster.completion, opening=encode_scalars([1000, 7])),
+        )
 
 
 def test_coordinator_discards_incorrect_releases(cluster):
     releases = cluster.create_release_collector()
+    incorrect_release = frames.Release(cluster.cluster_id, encode_scalars([1000, 7]))
     for position, release in cluster.broadcast_frame(cluster.certificate).items():
         assert releases.result is None
-        is_incorrect = position in (1, 4, 9, 10)
-        releases.add_release(
-            position, create_incorrect_release(cluster, position) if is_incorrect else release
-        )
+        releases.add_release(position, incorrect_release if position in (1, 4, 9, 10) else release)
     assert releases.result[0] == cluster.subtotal
 
 
 @pytest.mark.parametrize(
     ("device_class", "reason"),
     [
-        (InflatedBallotDevice, "ballot of voter 9"),
+        (InvalidBallotDevice, "ballot of voter 9"),
         (InflatedSharesDevice, "does not share its ballot"),
         (HighDegreeDevice, "7 points"),
     ],

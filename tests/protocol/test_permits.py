@@ -29,3 +29,5 @@ def test_device_releases_only_with_more_than_f_permits_for_its_set(cluster):
         with pytest.raises(VerificationError, match="signature"):
             member.deliver_frame(replace(certificate, permits=source.permits))
     assert isinstance(member.deliver_frame(certificate), frames.Release)
+    with pytest.raises(VerificationError, match="signature"):
+        member.deliver_frame(replace(certificate, permits=b""))

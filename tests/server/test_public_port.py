@@ -19,7 +19,7 @@ from ruvera.client.api import ApiClient
 from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.gateway.session_state import State
-from ruvera.protocol.frames import MAX_DEVICE_FRAME_BYTES
+from ruvera.protocol.sizes import compute_max_device_frame_bytes
 from ruvera.protocol.upgrade import (
     FRAME_PARAMETER,
     HELLO_HEADER,
@@ -121,7 +121,7 @@ async def test_invalid_hello_header_is_refused_without_a_session(deployment, ses
 
 
 async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(deployment, sessions):
-    messages = [b"", b"hello", bytes(MAX_DEVICE_FRAME_BYTES)]
+    messages = [b"", b"hello", bytes(compute_max_device_frame_bytes(deployment.manifest))]
     async with deployment.session.ws_connect(deployment.build_url("/v1/vote")) as websocket:
         for message in messages:
             await websocket.send_bytes(message)
@@ -136,13 +136,16 @@ async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(dep
 
 
 @pytest.mark.parametrize(
-    ("opcode", "size", "expected_code"),
+    ("opcode", "excess_size", "expected_code"),
     [
-        (WSMsgType.TEXT, 1, WSCloseCode.UNSUPPORTED_DATA),
-        (WSMsgType.BINARY, MAX_DEVICE_FRAME_BYTES + 1, WSCloseCode.MESSAGE_TOO_BIG),
+        (WSMsgType.TEXT, 0, WSCloseCode.UNSUPPORTED_DATA),
+        (WSMsgType.BINARY, 1, WSCloseCode.MESSAGE_TOO_BIG),
     ],
 )
-async def test_invalid_message_gets_a_close_code(deployment, sessions, opcode, size, expected_code):
+async def test_invalid_message_gets_a_close_code(
+    deployment, sessions, opcode, excess_size, expected_code
+):
+    size = compute_max_device_frame_bytes(deployment.manifest) + excess_size
     async with deployment.session.ws_connect(deployment.build_url("/v1/vote")) as websocket:
         await websocket.send_frame(bytes(size), opcode)
         assert (await websocket.receive()).data == expected_code

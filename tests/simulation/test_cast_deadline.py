@@ -18,8 +18,8 @@ from tests.simulation.outages import end_outage, start_outage
 class InvalidDealer(Device):
     """Sends every clustermate another one's share, so that each of its clusters dissolves."""
 
-    def _split_ballot(self, exchange, remainders):
-        commitments, shares = super()._split_ballot(exchange, remainders)
+    def _split_ballot(self, exchange, remainder):
+        commitments, shares = super()._split_ballot(exchange, remainder)
         return commitments, shares[1:] + shares[:1]
 
 

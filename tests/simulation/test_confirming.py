@@ -2,9 +2,7 @@
 
 import pytest
 
-from ruvera.crypto.elgamal import Opening
 from ruvera.protocol.device import Device
-from ruvera.protocol.shares import ShareExchange
 from ruvera.simulator.behaviors import DEVICE_CLASSES, BadPartialSumDevice
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -17,12 +15,10 @@ class InvalidSharesDevice(Device):
 
     invalid_share_count = 7
 
-    def _split_ballot(
-        self, exchange: ShareExchange, remainders: list[Opening]
-    ) -> tuple[bytes, list[list[Opening]]]:
-        commitments, shares = super()._split_ballot(exchange, remainders)
+    def _split_ballot(self, exchange, remainder):
+        commitments, shares = super()._split_ballot(exchange, remainder)
         for offset in range(self.invalid_share_count):
-            shares[(exchange.position + offset) % len(shares)] = [(1, 1)] * len(remainders)
+            shares[(exchange.position + offset) % len(shares)] = [1] * len(remainder)
         return commitments, shares
 
 

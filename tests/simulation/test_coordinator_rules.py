@@ -2,8 +2,7 @@
 
 import pytest
 
-from ruvera.crypto.elgamal import encode_ciphertexts, seal
-from ruvera.crypto.proofs import prove_sealed
+from ruvera.crypto.group import encode_scalars
 from ruvera.election.entries import ClusterAborted, ClusterReassigned
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import (
@@ -18,7 +17,6 @@ from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
-from ruvera.protocol.digests import compute_release_context
 from ruvera.serialization import encode
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
@@ -146,14 +144,12 @@ def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, fr
     starts, liar = record_messages(election, StartCluster), election.world.hosts[2].runtime
     devices = election.add_devices(20, region=1, rtt_ms=300)
     cluster_id, coordinator = wait_for_cluster(election)
-    key, messages = election.fetch_election_key(), []
-    for position, ticket in enumerate(starts[0][2].tickets, 1):
-        ciphertexts, context = [seal(key, 1, 1)], compute_release_context(cluster_id, position)
-        proof = prove_sealed(key, context, ciphertexts, [(1, 1)], election.rng)
+    messages = []
+    for ticket in starts[0][2].tickets:
         fields = {
             frames.Deal: (b"", b"", bytes(64)),
             frames.Report: (1,),
-            frames.Release: (encode_ciphertexts(ciphertexts), proof),
+            frames.Release: (encode_scalars([1, 1]),),
         }
         frame = encode(frame_type(cluster_id, *fields[frame_type]))
         liar.send(coordinator, AttachMember(cluster_id, ticket.voter_index, ticket.join_id, True))

@@ -27,7 +27,7 @@ def create_ticket(election, header_fields, ballot_fields):
     join, manifest = election.create_hello(VOTER).join, election.manifest
     voter_key = election.configuration.credentials[VOTER].derive_signing_key(ELECTION_ID)
     ballot = replace(join.ballot, **ballot_fields)
-    header = replace(join.header, ballot_digest=compute_ballot_digest(manifest, ballot))
+    header = replace(join.header, ballot_digest=compute_ballot_digest(ballot))
     header = sign_header(manifest, replace(header, **header_fields), voter_key)
     join = replace(join, header=header, ballot=ballot)
     return Ticket(join, compute_join_id(manifest.digest, header), MALICIOUS_SERVER, 70, 0)
@@ -41,7 +41,7 @@ def create_ticket(election, header_fields, ballot_fields):
         pytest.param({"ballot_digest": bytes(32)}, {}, False, id="unsigned_ballot"),
         *(
             pytest.param({}, {name: bytes(2**16)}, False, id=f"oversized_{name}")
-            for name in ("commitments", "validity_proof", "sealed_share", "sealed_share_proof")
+            for name in ("commitment", "validity_proof", "sealed_pad", "pad_proof")
         ),
     ],
 )

@@ -8,7 +8,6 @@ from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, Stand
 from ruvera.node.coordinator.round import RoundStage
 from ruvera.node.coordinator.standby import (
     MAX_PENDING_OPENING_COUNT,
-    MAX_ROSTER_BYTES,
     MAX_ROSTER_COUNT,
 )
 from ruvera.node.gateway.gateway import Gateway
@@ -16,6 +15,7 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
+from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
@@ -190,7 +190,8 @@ def test_standby_bounds_each_sender_and_drops_ended_clusters(election):
     assert standby.recover_roster(cluster_id) is not None
     wait_for_receipts(election, devices, timeout_s=10)
     standby._handle_roster(sender, StandbyRoster(bytes(32), b""))
-    standby._handle_roster(coordinator, StandbyRoster(bytes(32), bytes(MAX_ROSTER_BYTES + 1)))
+    oversized_start = bytes(compute_max_roster_bytes(election.manifest) + 1)
+    standby._handle_roster(coordinator, StandbyRoster(bytes(32), oversized_start))
     assert [key[0] for key in standby._starts] == [sender] * MAX_ROSTER_COUNT
 
 
