@@ -141,7 +141,7 @@ def test_sum_of_encodings_equals_the_sum_of_points():
     for count in range(len(points) + 1):
         encodings = [point.encode() for point in points[:count]]
         assert sum_encoded_points(encodings) == sum_points(points[:count])
-    with pytest.raises(VerificationError, match="summand"):
+    with pytest.raises(VerificationError, match="not an uncompressed"):
         sum_encoded_points([BASE.encode(), BASE.encode()[:-1] + b"\0"])
 
 

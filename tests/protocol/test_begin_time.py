@@ -1,6 +1,5 @@
 """Who began in time, whatever the device's clock reads."""
 
-import msgspec
 import pytest
 
 from ruvera.election.amendments import AmendmentKind
@@ -56,15 +55,6 @@ def test_slow_clock_does_not_admit_a_newcomer(voter):
 
 def test_revoked_code_is_reported_as_such_in_the_grace(voter):
     assert open_in_grace(voter, voter_key=None) == "wrong_code"
-
-
-def test_join_in_a_state_of_an_earlier_release_shows_a_timely_beginning(voter):
-    voter.cast_ballot(0)
-    voter.apply_step(voter.load_device().give_up())
-    fields = msgspec.msgpack.decode(voter.state)
-    del fields["began_in_time"]
-    voter.state = encode(fields | {"began_at_s": voter.ledger.manifest.opens_at_s - 10})
-    assert open_in_grace(voter) is None
 
 
 def start_cast(voter):

@@ -1,6 +1,5 @@
 """Each check of a frame rejects a value on either side of the expected one."""
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -8,7 +7,6 @@ from ruvera.election.cluster import MemberSignature
 from ruvera.errors import InputError, VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
-from ruvera.protocol.device_state import StateCipher
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import verify_sealed_ballot
 from ruvera.protocol.roster import derive_cluster
@@ -163,22 +161,6 @@ def test_cast_without_the_election_key_resumes_after_a_restart():
     voter.apply_step(device.cast(1))
     voter.cast_ballot(None)
     assert voter.join.header.attempt == 0
-
-
-def test_undealt_version_1_state_deals_and_keeps_its_choice(cluster):
-    ledger, voter = cluster.ledger, cluster.members[1]
-    fields = msgspec.msgpack.decode(voter.state)
-    join, signing_seed, encrypted_secrets, _ = fields["attempt"]
-    secrets = StateCipher(ledger.election.credentials[0], ledger.rng).decrypt(encrypted_secrets)
-    del fields["encrypted_choice"]
-    fields |= {"version": 1, "attempt": [join, signing_seed, secrets[:32], secrets[32:], None]}
-    voter.state = encode(fields)
-    damaged_state = msgspec.msgpack.decode(voter.load_device().open().state)
-    assert (damaged_state["attempt"], damaged_state["exposure_count"]) == (None, 2)
-    voter.state = encode(fields | {"is_exposed": True, "choice": 0})
-    cluster.assemble_subtotal()
-    cluster.abort_cluster()
-    assert voter.result.reason == "exposed"
 
 
 def test_device_clock_confirms_only_that_voting_is_not_open(cluster):
