@@ -30,7 +30,7 @@ export async function precomputeCoefficients(): Promise<void> {
 }
 
 export async function castBallot(): Promise<string> {
-  await device.cast(1);
+  await device.cast([[1]]);
   return base64.encode(encodeDeviceFrame(await device.buildHello(0)));
 }
 

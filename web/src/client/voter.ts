@@ -3,6 +3,7 @@
 import { decodePoint } from "../crypto/group.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Server } from "../election/manifest.ts";
+import type { Answers } from "../election/question.ts";
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "../protocol/context.ts";
 import {
@@ -99,11 +100,11 @@ export class VoterClient {
     });
   }
 
-  /** Votes for the option index `choice`. The ballot is saved only if the result has a receipt. */
-  cast(choice: number, options: CastOptions, confirmation?: Confirmation): Promise<CastResult> {
+  /** Casts `answers`. The ballot is saved only if the result has a receipt. */
+  cast(answers: Answers, options: CastOptions, confirmation?: Confirmation): Promise<CastResult> {
     return this.#runCast(options, async () => {
       const startMs = performance.now() - this.device.preparationTimeMs;
-      const step = await this.persistStep(await this.device.cast(choice, confirmation));
+      const step = await this.persistStep(await this.device.cast(answers, confirmation));
       if (this.device.stage === "joined") {
         this.#dealTimeMs = DEAL_TO_JOIN_TIME_RATIO * (performance.now() - startMs);
       }

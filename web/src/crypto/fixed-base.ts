@@ -6,7 +6,7 @@
  */
 
 import { type AffinePoint, normalizeZ } from "@noble/curves/abstract/curve.js";
-import { getItem } from "../arrays.ts";
+import { getItem, zipArrays } from "../arrays.ts";
 import { Point, Scalar } from "./group.ts";
 
 export type Term = readonly [generator: Point, scalar: bigint];
@@ -22,6 +22,7 @@ const INVERSE_OF_TWO = (Scalar.ORDER + 1n) / 2n;
 const { Fp } = Point;
 
 const tableCache = new WeakMap<Point, Affine[][]>();
+const firstRowCache = new WeakMap<Point, Affine[]>();
 
 /**
  * Returns the table with `generator * (2 * digit - 63) * 64 ** row` at `[row][digit]`.
@@ -29,49 +30,83 @@ const tableCache = new WeakMap<Point, Affine[][]>();
  * Odd multiples exclude the identity, so every scalar takes the same additions, 0 and 1 included.
  */
 export function getWindowTable(generator: Point): Affine[][] {
-  const table = tableCache.get(generator) ?? buildWindowTable(generator);
+  const table = tableCache.get(generator) ?? buildRows([generator], ROW_COUNT);
   tableCache.set(generator, table);
   return table;
 }
 
 /** Returns, for each of `combinations`, the sum of `generator * scalar` over its terms. */
 export function combineGenerators(combinations: readonly (readonly Term[])[]): Point[] {
-  let addendLists = combinations.map((terms) => terms.flatMap(selectEntries));
-  while (addendLists.some((addends) => addends.length > 1)) {
-    const sumLists = addPairs(addendLists.map(pairHalves));
-    addendLists = addendLists.map((addends, index) => {
-      const sums = getItem(sumLists, index);
-      return sums.concat(addends.slice(2 * sums.length));
-    });
-  }
-  return addendLists.map((addends) => Point.fromAffine(getItem(addends, 0)));
+  const selectEntries = ([generator, scalar]: Term) =>
+    zipArrays(getWindowTable(generator), splitDigits(scalar)).map((pair) => getItem(...pair));
+  return sumLists(combinations.map((terms) => terms.flatMap(selectEntries)));
 }
 
-function buildWindowTable(generator: Point): Affine[][] {
-  const doublings = [generator];
-  for (let exponent = 1; exponent < WINDOW_BITS * ROW_COUNT; exponent++) {
-    doublings.push(getItem(doublings, exponent - 1).double());
-  }
+/**
+ * Returns the sum of `generator * scalar` over `terms`, by Straus's method.
+ *
+ * It needs only the first row of each table, and one chain of doublings for all terms.
+ */
+export function combineManyGenerators(terms: readonly Term[]): Point {
+  const newGenerators = terms.map((term) => term[0]).filter((item) => !firstRowCache.has(item));
+  for (const pair of zipArrays(newGenerators, buildRows(newGenerators, 1)))
+    firstRowCache.set(...pair);
+  const columns = terms.map(([generator, scalar]) => {
+    const row = firstRowCache.get(generator) ?? [];
+    return splitDigits(scalar).map((digit) => getItem(row, digit));
+  });
+  const windowSums = sumLists(
+    Array.from({ length: ROW_COUNT }, (_, index) =>
+      columns.map((column) => getItem(column, index)),
+    ),
+  );
+  return windowSums.reduceRight((sum, windowSum) => {
+    for (let bit = 0; bit < WINDOW_BITS; bit++) sum = sum.double();
+    return sum.add(windowSum);
+  });
+}
+
+/** Returns the first `rowCount` rows of the window table of each of `generators`, in one list. */
+function buildRows(generators: readonly Point[], rowCount: number): Affine[][] {
+  const doublings = generators.flatMap((point) =>
+    Array.from({ length: WINDOW_BITS * rowCount }, (_, exponent) =>
+      exponent === 0 ? point : (point = point.double()),
+    ),
+  );
   const powers = normalizeZ(Point, doublings).map((point) => point.toAffine());
   const getPower = (rowIndex: number, bit: number) => getItem(powers, rowIndex * WINDOW_BITS + bit);
-  let rows = Array.from({ length: ROW_COUNT }, (_, rowIndex) => [getPower(rowIndex, 0)]);
+  let rows = Array.from({ length: generators.length * rowCount }, (_, index) => [
+    getPower(index, 0),
+  ]);
   for (let bit = 1; bit < WINDOW_BITS; bit++) {
-    const sumLists = addPairs(
+    const newEntries = addPairs(
       rows.map((row, rowIndex) => row.map((entry) => [entry, getPower(rowIndex, bit)])),
     );
-    rows = rows.map((row, rowIndex) => row.concat(getItem(sumLists, rowIndex)));
+    rows = rows.map((row, rowIndex) => row.concat(getItem(newEntries, rowIndex)));
   }
   return rows.map((row) => [...row.map(({ x, y }) => ({ x, y: Fp.ORDER - y })).reverse(), ...row]);
 }
 
-/** Returns one entry of each table row. The entries sum to `generator * scalar`. */
-function selectEntries([generator, scalar]: Term): Affine[] {
+/** Returns one index into each table row. The indexed entries sum to `generator * scalar`. */
+function splitDigits(scalar: bigint): number[] {
   let digits = Scalar.create((scalar + DIGIT_OFFSET) * INVERSE_OF_TWO);
-  return getWindowTable(generator).map((row) => {
-    const entry = getItem(row, Number(BigInt.asUintN(WINDOW_BITS, digits)));
+  return Array.from({ length: ROW_COUNT }, () => {
+    const digit = Number(BigInt.asUintN(WINDOW_BITS, digits));
     digits >>= BigInt(WINDOW_BITS);
-    return entry;
+    return digit;
   });
+}
+
+/** Returns the sum of each of `addendLists`, none of which may be empty. */
+function sumLists(addendLists: Affine[][]): Point[] {
+  while (addendLists.some((addends) => addends.length > 1)) {
+    const pairSums = addPairs(addendLists.map(pairHalves));
+    addendLists = addendLists.map((addends, index) => {
+      const sums = getItem(pairSums, index);
+      return sums.concat(addends.slice(2 * sums.length));
+    });
+  }
+  return addendLists.map((addends) => Point.fromAffine(getItem(addends, 0)));
 }
 
 /** Mixes the two terms of a commitment, so that a value of 0 yields no identity as a partial sum. */

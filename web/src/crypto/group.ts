@@ -2,13 +2,16 @@
 
 import { secp256k1 } from "@noble/curves/secp256k1.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { zipArrays } from "../arrays.ts";
 import { concatBytes, splitBytes } from "../bytes.ts";
 import { VerificationError } from "../errors.ts";
+import { hashFields } from "./hashing.ts";
 
 export const Point = secp256k1.Point;
 export type Point = typeof Point.BASE;
 
-const POINT_SIZE = 65;
+export const POINT_SIZE = 65;
+export const COMPRESSED_POINT_SIZE = 33;
 export const SCALAR_SIZE = 32;
 export const Scalar = Point.Fn;
 /** The cube root of 1 of `ruvera.crypto.group`. */
@@ -16,10 +19,19 @@ export const ENDOMORPHISM_SCALAR =
   0x5363ad4cc05c30e0a5261c028812645a122e22ea20816678df02967c1b23bd72n;
 export const IDENTITY = Point.ZERO;
 export const BASE = Point.BASE;
-/** Derived by hashing in `ruvera.crypto.group`. A test vector compares the two. */
-export const VALUE_GENERATOR = Point.fromHex(
-  "02f5af2c095f8da6ce632eafdf09a5ce0f7c46467bc67a16e622f12830b4dfb8ce",
-);
+export const VALUE_GENERATOR = deriveGenerator("value-generator");
+
+/** Hashes `domain` and `fields` to a point whose discrete logarithm nobody knows. */
+export function deriveGenerator(domain: string, ...fields: number[]): Point {
+  for (let counter = 0; ; counter++) {
+    const encoding = concatBytes(Uint8Array.of(2), hashFields(domain, ...fields, counter));
+    try {
+      return Point.fromBytes(encoding);
+    } catch {
+      // Half of all digests are the x coordinate of no point.
+    }
+  }
+}
 
 /** Returns the point with the canonical encoding `data`, or throws VerificationError. */
 export function decodePoint(data: Uint8Array): Point {
@@ -43,6 +55,11 @@ export function encodePoint(point: Point): Uint8Array {
   return point.is0() ? new Uint8Array(POINT_SIZE) : point.toBytes(false);
 }
 
+/** Returns the compressed SEC1 encoding, or 33 zero bytes for the identity. */
+export function compressPoint(point: Point): Uint8Array {
+  return point.is0() ? new Uint8Array(COMPRESSED_POINT_SIZE) : point.toBytes(true);
+}
+
 export function encodePoints(points: readonly Point[]): Uint8Array {
   return concatBytes(...points.map(encodePoint));
 }
@@ -59,6 +76,14 @@ export function decodeScalars(data: Uint8Array, count: number): bigint[] {
     throw new VerificationError("scalar is not less than the group order");
   }
   return scalars;
+}
+
+/** Returns the unreduced sum of each of `weights` times the item of `scalars` at its index. */
+export function computeInnerProduct(
+  weights: readonly bigint[],
+  scalars: readonly bigint[],
+): bigint {
+  return zipArrays(weights, scalars).reduce((sum, [weight, scalar]) => sum + weight * scalar, 0n);
 }
 
 /** Returns a uniformly random nonzero scalar. */

@@ -1,12 +1,15 @@
 /** Shamir sharing of openings, and its counterpart on commitments. */
 
-import type { Opening } from "./elgamal.ts";
+import { getItem } from "../arrays.ts";
+import type { Opening } from "./commitments.ts";
 import { type Point, Scalar } from "./group.ts";
 
 /** Returns the unreduced value at `position` of the polynomial with `coefficients`. */
 export function evaluatePolynomial(coefficients: readonly Opening[], position: number): Opening {
   const x = BigInt(position);
-  return coefficients.reduceRight((sum, term) => [sum[0] * x + term[0], sum[1] * x + term[1]]);
+  return coefficients.reduceRight((sum, term) =>
+    sum.map((item, index) => item * x + getItem(term, index)),
+  );
 }
 
 /** Returns the commitment to f(`position`), given commitments to the coefficients of f. */
@@ -31,6 +34,11 @@ export function computeLagrangeWeight(position: number, size: number): bigint {
   return Scalar.create(position % 2 === 1 ? binomial : -binomial);
 }
 
-export function scaleOpening([value, blinding]: Opening, factor: bigint): Opening {
-  return [Scalar.create(value * factor), Scalar.create(blinding * factor)];
+export function scaleOpening(opening: Opening, factor: bigint): Opening {
+  return opening.map((item) => Scalar.create(item * factor));
+}
+
+/** Returns the unreduced opening of the sum of two commitments. */
+export function addOpenings(left: Opening, right: Opening): Opening {
+  return left.map((item, index) => item + getItem(right, index));
 }

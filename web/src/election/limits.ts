@@ -1,22 +1,16 @@
 /** Set sizes and exposure limits, as in `ruvera.election.limits` and `ruvera.election.exposure`. */
 
-import type { Manifest } from "./manifest.ts";
-
 export const MIN_SET_SIZE = 10;
 export const MAX_CLUSTER_SIZE = 50;
 export const MAX_AUTOMATIC_SUM_COUNT = 2;
+/** The bytes by which a subtotal names each ballot. */
+export const COMMITMENT_DIGEST_SIZE = 16;
 const MIN_ACCOMPLICE_COUNT = 4;
 const UNEXPOSED_PER_SECOND_SUM = 4;
 const UNEXPOSED_PER_LATER_SUM = 20;
 
-/** Returns the bytes by which a subtotal names each ballot. */
-export function getCommitmentDigestSize(manifest: Manifest): number {
-  return manifest.version < 3 ? 32 : 16;
-}
-
 /** Returns the number of partial sums that a subtotal of `memberCount` members needs. */
-export function computeThreshold(manifest: Pick<Manifest, "version">, memberCount: number): number {
-  if (manifest.version === 1) return Math.ceil((2 * memberCount) / 3);
+export function computeThreshold(memberCount: number): number {
   return Math.ceil((memberCount + MIN_ACCOMPLICE_COUNT) / 2);
 }
 

@@ -17,7 +17,6 @@ export const Manifest = z.object({
   digest: Base64Bytes,
   organization: z.string(),
   questions: z.tuple([Question], Question),
-  slotCount: Index,
   opensAtS: z.number(),
   closesAtS: z.number(),
   helpContact: z.string(),

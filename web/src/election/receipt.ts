@@ -6,7 +6,7 @@ import { decodePoint, type Point } from "../crypto/group.ts";
 import { VerificationError } from "../errors.ts";
 import { Base64Bytes, Bytes, type BytesSchema, decodeJson, Index } from "../serialization.ts";
 import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkpoint.ts";
-import { getCommitmentDigestSize } from "./limits.ts";
+import { COMMITMENT_DIGEST_SIZE } from "./limits.ts";
 import type { Manifest } from "./manifest.ts";
 
 export const RECEIPT_VERSION = 3;
@@ -57,14 +57,13 @@ export async function verifyReceipt(manifest: Manifest, receipt: Receipt): Promi
     throw new VerificationError(`ledger entry ${ledgerIndex} is not a subtotal`);
   }
   const { clusterId, voterIndexes, commitmentDigests } = entry.subtotal;
-  const digestSize = getCommitmentDigestSize(manifest);
-  const offset = voterIndexes.indexOf(receipt.voter_index) * digestSize;
+  const offset = voterIndexes.indexOf(receipt.voter_index) * COMMITMENT_DIGEST_SIZE;
   if (offset < 0) {
     throw new VerificationError(
       `voter ${receipt.voter_index} is not in the subtotal of ledger entry ${ledgerIndex}`,
     );
   }
-  const commitmentDigest = commitmentDigests.slice(offset, offset + digestSize);
+  const commitmentDigest = commitmentDigests.slice(offset, offset + COMMITMENT_DIGEST_SIZE);
   return { clusterId, commitmentDigest, ledgerIndex, ballotCount: voterIndexes.length };
 }
 

@@ -1,27 +1,25 @@
 /** What a device stores between frames, in the format of `ruvera.protocol.device_state`. */
 
 import * as z from "zod/mini";
-import { concatBytes, EMPTY_BYTES, equalBytes, randomBytes } from "../bytes.ts";
+import { concatBytes, equalBytes, randomBytes } from "../bytes.ts";
 import { decryptOnce, encryptOnce } from "../crypto/channel.ts";
 import { hashFields } from "../crypto/hashing.ts";
-import { RosterKeys } from "../election/cluster.ts";
 import type { Credential } from "../election/credentials.ts";
-import { computeThreshold, MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
+import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import { Receipt } from "../election/receipt.ts";
 import {
   Bytes,
   Bytes32,
   decodeMessage,
   defineRecord,
-  defineRecordPrefix,
   encodeMessage,
   Index,
 } from "../serialization.ts";
 import { Deal, Join, Positions } from "./frames.ts";
-import { derivePairKeys, PairKeys } from "./pair-keys.ts";
+import { PairKeys } from "./pair-keys.ts";
 import { Cluster } from "./roster.ts";
 
-const DEVICE_STATE_VERSION = 2;
+const DEVICE_STATE_VERSION = 3;
 const SALT_SIZE = 16;
 
 /** The device's part in the one cluster that it dealt in with its current join. */
@@ -38,7 +36,7 @@ const Seat = defineRecord({
 });
 export type Seat = z.output<typeof Seat>;
 
-/** One join. Until the deal, `encryptedSecrets` holds its X25519 seed and its remainders. */
+/** One join. Until the deal, `encryptedSecrets` holds its X25519 seed and its remainder. */
 const Attempt = defineRecord({
   join: Join,
   signingSeed: Bytes32,
@@ -47,21 +45,17 @@ const Attempt = defineRecord({
 });
 export type Attempt = z.output<typeof Attempt>;
 
-const commonFields = {
-  manifest_digest: Bytes32,
-  voter_index: Index,
-  attempt_count: Index,
-  cast_digests: z.array(Bytes),
-  receipt: z.nullable(Receipt),
-};
-
 /**
  * Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk.
  * `cast_id` instead names the click that confirmed the choice.
  */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),
-  ...commonFields,
+  manifest_digest: Bytes32,
+  voter_index: Index,
+  attempt_count: Index,
+  cast_digests: z.array(Bytes),
+  receipt: z.nullable(Receipt),
   exposure_count: Index,
   began_at_s: z.nullable(z.number()),
   cast_at_s: z.nullable(z.number()),
@@ -72,45 +66,6 @@ const DeviceState = z.object({
 });
 export type DeviceState = z.output<typeof DeviceState>;
 
-const Version1Seat = defineRecord({
-  cluster: defineRecord({ clusterId: Bytes32, keys: RosterKeys, flags: z.array(z.boolean()) }),
-  position: Index,
-  pairSecrets: z.array(Bytes32),
-  deal: Deal,
-  confirmedPositions: z.nullable(Positions),
-  partialSum: Bytes,
-  certificate: z.nullable(
-    defineRecordPrefix({ tag: z.string(), clusterId: Bytes32, positions: Positions }),
-  ),
-  hasReleased: z.boolean(),
-  hasDissolved: z.boolean(),
-});
-
-const Version1State = z.object({
-  version: z.literal(1),
-  ...commonFields,
-  is_exposed: z.boolean(),
-  attempt: z.nullable(
-    defineRecord({
-      join: Join,
-      signingSeed: Bytes32,
-      exchangeSeed: Bytes,
-      remainders: Bytes,
-      seat: z.nullable(Version1Seat),
-    }),
-  ),
-});
-
-/** Releases before 0.5.0 took any join as proof that the voter began in time. */
-const Version2State = z.pipe(
-  z.extend(DeviceState, { began_in_time: z.optional(z.boolean()) }),
-  z.transform((state) => ({
-    ...state,
-    began_in_time: state.began_in_time ?? state.attempt_count > 0,
-  })),
-);
-
-const StoredState = z.union([Version2State, Version1State]);
 const LaterState = z.object({ version: Index.check(z.gt(DEVICE_STATE_VERSION)) });
 
 function isDecodable(schema: z.ZodMiniType, data: Uint8Array): boolean {
@@ -123,7 +78,7 @@ function isDecodable(schema: z.ZodMiniType, data: Uint8Array): boolean {
 }
 
 export function isDamagedState(data: Uint8Array): boolean {
-  return !isDecodable(StoredState, data) && !isDecodable(LaterState, data);
+  return !isDecodable(DeviceState, data) && !isDecodable(LaterState, data);
 }
 
 /** Returns a random salt and the ciphertext of `plaintext` under the voting code. */
@@ -165,7 +120,7 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
   };
 }
 
-/** Decodes `data` of any supported version. A damaged state gets the strictest exposure count. */
+/** Decodes `data`. A damaged state gets the strictest exposure count. */
 export async function loadDeviceState(
   data: Uint8Array,
   manifestDigest: Uint8Array,
@@ -175,18 +130,14 @@ export async function loadDeviceState(
     const state = createDeviceState(manifestDigest, credential.voterIndex);
     return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
   }
-  const stored = decodeMessage(StoredState, data, "device state");
+  const stored = decodeDeviceState(data);
   if (
     !equalBytes(stored.manifest_digest, manifestDigest) ||
     stored.voter_index !== credential.voterIndex
   ) {
     throw new Error("device state belongs to another election or voter");
   }
-  if (stored.version === DEVICE_STATE_VERSION) return stored;
-  const { attempt } = stored;
-  if (!attempt || attempt.seat) return migrateVersion1(stored);
-  const secrets = concatBytes(attempt.exchangeSeed, attempt.remainders);
-  return migrateVersion1(stored, await encryptSecrets(credential, secrets));
+  return stored;
 }
 
 /** Erases an undealt attempt and ends the cast. A dealt one stays, since it may be counted. */
@@ -196,10 +147,9 @@ export function eraseCast(state: DeviceState): void {
   if (!state.attempt?.seat) state.attempt = null;
 }
 
-/** Decodes the state of any member. An undealt join of version 1 loses its secrets. */
+/** Decodes the state of any member. */
 export function decodeDeviceState(data: Uint8Array): DeviceState {
-  const stored = decodeMessage(StoredState, data, "device state");
-  return stored.version === DEVICE_STATE_VERSION ? stored : migrateVersion1(stored);
+  return decodeMessage(DeviceState, data, "device state");
 }
 
 /** Returns the part of the state `data` that an uncounted member still needs, or null. */
@@ -213,45 +163,8 @@ export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
 
 /** Returns the state `data` with the record of when the voter began in `source`. */
 export function copyBeginTime(source: DeviceState, data: Uint8Array): Uint8Array {
-  const state = decodeMessage(Version2State, data, "device state");
+  const state = decodeDeviceState(data);
   state.began_at_s = source.began_at_s;
   state.began_in_time ||= source.began_in_time;
   return encodeDeviceState(state);
-}
-
-function migrateVersion1(
-  { is_exposed, attempt, ...fields }: z.output<typeof Version1State>,
-  encryptedSecrets: Uint8Array = EMPTY_BYTES,
-): DeviceState {
-  return {
-    ...fields,
-    version: DEVICE_STATE_VERSION,
-    exposure_count: Number(is_exposed),
-    began_at_s: null,
-    began_in_time: fields.attempt_count > 0,
-    cast_id: null,
-    receipt_at_s: null,
-    cast_at_s: attempt && fields.cast_digests.length > 0 ? 0 : null,
-    attempt: attempt && {
-      join: attempt.join,
-      signingSeed: attempt.signingSeed,
-      encryptedSecrets,
-      seat: attempt.seat && migrateSeat(attempt.seat),
-    },
-  };
-}
-
-function migrateSeat({
-  cluster: { clusterId, keys, flags },
-  pairSecrets,
-  certificate,
-  ...fields
-}: z.output<typeof Version1Seat>): Seat {
-  const threshold = computeThreshold({ version: 1 }, flags.length);
-  return {
-    ...fields,
-    cluster: { clusterId, keys, exposureCounts: flags.map(Number), threshold },
-    pairKeys: derivePairKeys(pairSecrets, clusterId, fields.position),
-    certifiedPositions: certificate?.positions ?? null,
-  };
 }

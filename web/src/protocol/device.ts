@@ -5,10 +5,12 @@ import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { signMessage } from "../crypto/signing.ts";
+import { encodeAnswers } from "../election/ballot-layout.ts";
 import { verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import type { Manifest, Server } from "../election/manifest.ts";
+import type { Answers } from "../election/question.ts";
 import {
   type Receipt,
   type ReceiptDetails,
@@ -124,7 +126,7 @@ export class Device {
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
   #closesAtS: number;
-  #choice: number | null = null;
+  #slotValues: number[] | null = null;
   #preparedJoin: PreparedJoin | null = null;
   #isRefusalLate = false;
   #responseTimeMs = 0;
@@ -221,7 +223,7 @@ export class Device {
     const castAgeMs = Math.max(Date.now() - 1000 * (state.cast_at_s ?? Infinity), 0);
     this.#castStartedMs = performance.now() - castAgeMs;
     this.#state = state;
-    this.#choice = null;
+    this.#slotValues = null;
     return { state: encodeDeviceState(state) };
   }
 
@@ -245,23 +247,20 @@ export class Device {
     } else if (this.election && !this.#preparedJoin && !this.#state.attempt) {
       this.#preparedJoin = await prepareJoin(this.election, this.credential.voterIndex);
     } else {
-      return this.election?.precomputeCoefficients() ?? false;
+      return this.election?.precomputeCoefficient() ?? false;
     }
     return true;
   }
 
   /** Starts a cast. An attempt that has dealt is resolved first, since it may still be counted. */
-  async cast(choice: number, confirmation?: Confirmation): Promise<Step> {
-    const { slotCount } = this.manifest;
-    if (!Number.isInteger(choice) || choice < 0 || choice > slotCount) {
-      throw new RangeError(`choice is ${choice}, expected 0 to ${slotCount}`);
-    }
+  async cast(answers: Answers, confirmation?: Confirmation): Promise<Step> {
+    const slotValues = encodeAnswers(this.manifest.questions, answers);
     const state = this.#state;
     eraseCast(state);
     state.cast_id = confirmation?.castId ?? null;
     if (state.receipt) return this.handleReceipt(state.receipt);
     if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
-    this.#choice = choice;
+    this.#slotValues = slotValues;
     this.isActive = true;
     this.#agreeingServers.clear(); // An earlier refusal may no longer hold.
     this.#castStartedMs = confirmation?.timeMs ?? performance.now();
@@ -491,12 +490,18 @@ export class Device {
   async #startAttempt(): Promise<void> {
     const { election, credential } = this;
     const state = this.#state;
-    if (!election || state.attempt || this.#choice === null) return;
+    if (!election || state.attempt || this.#slotValues === null) return;
     const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
     this.#preparedJoin = null;
-    state.attempt = await createAttempt(election, credential, state, prepared, this.#choice);
+    state.attempt = await createAttempt(
+      this.manifest,
+      credential,
+      state,
+      prepared,
+      this.#slotValues,
+    );
     state.attempt_count += 1;
-    state.cast_digests.push(computeCommitmentDigest(this.manifest, state.attempt.join.ballot));
+    state.cast_digests.push(computeCommitmentDigest(state.attempt.join.ballot));
   }
 
   async #provePresence({ signingSeed }: Attempt, challenge: Uint8Array): Promise<Step> {
@@ -542,10 +547,9 @@ export class Device {
     const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
     state.exposure_count += Number(isExposed);
     state.attempt = null;
-    if (this.#choice === null) return this.#finishCast("no_receipt");
+    if (this.#slotValues === null) return this.#finishCast("no_receipt");
     // A cast that was made after this join has not used its own sum yet.
-    const hasUsedCast =
-      isExposed && this.#isFromThisCast(computeCommitmentDigest(this.manifest, join.ballot));
+    const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
     if (hasUsedCast && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT) {
       return this.#finishCast("exposed");
     }
@@ -652,14 +656,14 @@ export class Device {
     state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
     if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
     state.receipt = receipt;
-    state.attempt = state.cast_at_s = this.#choice = null;
+    state.attempt = state.cast_at_s = this.#slotValues = null;
     this.isActive = false;
     const reason = isFromThisCast ? "saved" : "already_voted";
     return { state: encodeDeviceState(state), result: { reason, receipt, details } };
   }
 
   #finishCast(reason: FailureReason): FinalStep {
-    this.#choice = null;
+    this.#slotValues = null;
     this.isActive = false;
     eraseCast(this.#state);
     if (reason === "closed") this.#state.attempt = null; // No seat can still be counted.

@@ -1,17 +1,17 @@
 /** The digests of `ruvera.protocol.digests`. */
 
+import type { SealedBallot } from "../crypto/ballot.ts";
 import { hashFields } from "../crypto/hashing.ts";
-import { getCommitmentDigestSize } from "../election/limits.ts";
-import type { Manifest } from "../election/manifest.ts";
-import type { JoinHeader, SealedBallot } from "./frames.ts";
+import { COMMITMENT_DIGEST_SIZE } from "../election/limits.ts";
+import type { JoinHeader } from "./frames.ts";
 
-export function computeCommitmentDigest(manifest: Manifest, ballot: SealedBallot): Uint8Array {
-  return hashFields("commitment", ballot.commitments).slice(0, getCommitmentDigestSize(manifest));
+export function computeCommitmentDigest(ballot: SealedBallot): Uint8Array {
+  return hashFields("commitment", ballot.commitment).slice(0, COMMITMENT_DIGEST_SIZE);
 }
 
-export function computeBallotDigest(manifest: Manifest, ballot: SealedBallot): Uint8Array {
-  const proofs = manifest.version >= 3 ? [ballot.validityProof, ballot.sealedShareProof] : [];
-  return hashFields("ballot", ballot.commitments, ballot.sealedShare, ...proofs);
+export function computeBallotDigest(ballot: SealedBallot): Uint8Array {
+  const { commitment, sealedPad, validityProof, padProof } = ballot;
+  return hashFields("ballot", commitment, sealedPad, validityProof, padProof);
 }
 
 export function computeJoinId(
@@ -25,7 +25,7 @@ export function computeJoinId(
     header.attempt,
     header.signingKey,
     header.exchangeKey,
-    Number(header.exposureCount),
+    header.exposureCount,
     header.ballotDigest,
   );
 }
@@ -50,12 +50,8 @@ export function computeBallotContext(
   return hashFields("ballot-context", manifestDigest, voterIndex, signingKey);
 }
 
-export function computeReleaseContext(clusterId: Uint8Array, position: number): Uint8Array {
-  return hashFields("release-context", clusterId, position);
-}
-
-export function computeSharesDigest(manifest: Manifest, shares: Uint8Array): Uint8Array {
-  return manifest.version >= 3 ? hashFields("shares", shares) : new Uint8Array();
+export function computeSharesDigest(shares: Uint8Array): Uint8Array {
+  return hashFields("shares", shares);
 }
 
 export function computeDealDigest(
@@ -64,8 +60,12 @@ export function computeDealDigest(
   commitments: Uint8Array,
   sharesDigest: Uint8Array,
 ): Uint8Array {
-  const fields = sharesDigest.length > 0 ? [commitments, sharesDigest] : [commitments];
-  return hashFields("deal", clusterId, position, hashFields("coefficients", ...fields));
+  return hashFields(
+    "deal",
+    clusterId,
+    position,
+    hashFields("coefficients", commitments, sharesDigest),
+  );
 }
 
 export function computeSetDigest(clusterId: Uint8Array, positions: readonly number[]): Uint8Array {

@@ -37,20 +37,18 @@ const JoinHeader = defineRecord({
   attempt: Index,
   signingKey: Bytes32,
   exchangeKey: Bytes32,
-  // A join from a version 1 device state has a boolean.
-  exposureCount: z.union([Index, z.boolean()]),
+  exposureCount: Index,
   ballotDigest: Bytes32,
   signature: Signature,
 });
 export type JoinHeader = z.output<typeof JoinHeader>;
 
 const SealedBallot = defineRecord({
-  commitments: Bytes,
+  commitment: Bytes,
   validityProof: Bytes,
-  sealedShare: Bytes,
-  sealedShareProof: Bytes,
+  sealedPad: Bytes,
+  padProof: Bytes,
 });
-export type SealedBallot = z.output<typeof SealedBallot>;
 
 export const Join = defineRecord({ header: JoinHeader, ballot: SealedBallot });
 
@@ -66,7 +64,6 @@ export type Roster = z.output<typeof Roster>;
 const Proposal = defineClusterFrame("proposal", {
   positions: Positions,
   shares: Bytes,
-  challenge: Bytes.check(z.length(16)),
   commitments: Bytes,
 });
 export type Proposal = z.output<typeof Proposal>;
@@ -194,7 +191,7 @@ const DeviceFrame = z.union([
   }),
   Deal,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),
-  defineClusterFrame("release", { ciphertexts: Bytes, proof: Bytes }),
+  defineClusterFrame("release", { partialSum: Bytes }),
   defineClusterFrame("complaint", {}),
   defineClusterFrame("report", { position: Position }),
   defineClusterFrame("progress", {

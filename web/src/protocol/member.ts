@@ -2,9 +2,9 @@
 
 import { areArraysEqual, getItem, zipArrays } from "../arrays.ts";
 import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
-import { decodeOpenings, encodeOpenings } from "../crypto/elgamal.ts";
+import { computeRemainderCommitment } from "../crypto/ballot.ts";
+import { decodeScalars, encodePoint, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
-import { sealWithProof } from "../crypto/proofs.ts";
 import { signMessage, verifySignature } from "../crypto/signing.ts";
 import { verifyServerSignatures } from "../election/checkpoint.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
@@ -17,7 +17,6 @@ import {
   computeDealDigest,
   computeJoinId,
   computePermitDigest,
-  computeReleaseContext,
   computeSetDigest,
   computeSharesDigest,
 } from "./digests.ts";
@@ -57,9 +56,14 @@ export async function createSeat(
   const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
   const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);
   const exchange = new ShareExchange(election, { cluster, position, pairKeys });
-  const remainders = decodeOpenings(secrets.subarray(SEED_SIZE), manifest.slotCount);
-  const { commitments, shares } = await exchange.dealShares(remainders, pairSecrets);
-  const sharesDigest = computeSharesDigest(manifest, shares);
+  const remainder = {
+    opening: decodeScalars(secrets.subarray(SEED_SIZE), election.openingSize),
+    commitment: encodePoint(
+      computeRemainderCommitment(election.commitmentKey, attempt.join.ballot),
+    ),
+  };
+  const { commitments, shares } = await exchange.dealShares(remainder, pairSecrets);
+  const sharesDigest = computeSharesDigest(shares);
   const digest = computeDealDigest(cluster.clusterId, position, commitments, sharesDigest);
   const signature = await signMessage(await importKeyPair("Ed25519", attempt.signingSeed), digest);
   return {
@@ -103,11 +107,11 @@ export class Member {
         if (!(error instanceof InvalidShareError)) throw error;
         return { tag: "report", clusterId, position: error.position };
       }
-      if (!this.#exchange.matchesProposal(partialSum, proposal)) {
+      if (!this.#exchange.matchesCommitments(partialSum, proposal.commitments)) {
         return { tag: "complaint", clusterId };
       }
       seat.confirmedPositions = proposal.positions;
-      seat.partialSum = encodeOpenings(partialSum);
+      seat.partialSum = encodeScalars(partialSum);
     } else if (!areArraysEqual(seat.confirmedPositions, proposal.positions)) {
       throw new VerificationError("the server proposed a second set for one cluster");
     }
@@ -144,7 +148,7 @@ export class Member {
     throw new VerificationError("every share is valid, so the summed commitments are wrong");
   }
 
-  /** Seals the partial sum, if this member confirmed the certified set and has not dissolved. */
+  /** Returns the partial sum, if this member confirmed the certified set and has not dissolved. */
   async releaseSum(certificate: Certificate): Promise<DeviceFrame | null> {
     const { seat, election } = this;
     await verifyCertificate(seat.cluster, certificate, authenticateSigners(seat, certificate));
@@ -158,16 +162,10 @@ export class Member {
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) return null;
     const { manifest } = election;
-    // A repetition has the same ciphertexts, so it reveals nothing.
-    if (!seat.hasReleased) {
-      const digest = computePermitDigest(this.#clusterId, certificate.positions);
-      await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
-    }
+    const digest = computePermitDigest(this.#clusterId, certificate.positions);
+    await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
     seat.hasReleased = true;
-    const openings = decodeOpenings(seat.partialSum, manifest.slotCount);
-    const proofContext = computeReleaseContext(this.#clusterId, seat.position);
-    const sealedSum = sealWithProof(election.electionKey, proofContext, openings);
-    return { tag: "release", clusterId: this.#clusterId, ...sealedSum };
+    return { tag: "release", clusterId: this.#clusterId, partialSum: seat.partialSum };
   }
 
   /** Returns what a successor needs to finish or dissolve the cluster. */

@@ -55,8 +55,8 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
     rosterDigest: hashFields("roster", roster.nonce, joinIds),
     signingKeys: headers.map((header) => header.signingKey),
   };
-  const exposureCounts = headers.map((header) => Number(header.exposureCount));
-  const threshold = computeThreshold(manifest, headers.length);
+  const exposureCounts = headers.map((header) => header.exposureCount);
+  const threshold = computeThreshold(headers.length);
   return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureCounts, threshold };
 }
 

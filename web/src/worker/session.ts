@@ -94,7 +94,7 @@ export class VoterSession {
       const runner = this.#runner;
       if (!runner) throw new Error("no voting code has been opened");
       this.#leaveIdleView();
-      await this.#showOutcome(runner, await runner.cast(answers[0]?.[0] ?? -1, castId));
+      await this.#showOutcome(runner, await runner.cast(answers, castId));
     });
   }
 

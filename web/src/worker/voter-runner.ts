@@ -8,6 +8,7 @@ import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
 import { sleep } from "../client/timers.ts";
 import { type CastOptions, VoterClient } from "../client/voter.ts";
 import type { Credential } from "../election/credentials.ts";
+import type { Answers } from "../election/question.ts";
 import type { Receipt } from "../election/receipt.ts";
 import { decodeDeviceState } from "../protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, type CastResult } from "../protocol/device.ts";
@@ -38,11 +39,11 @@ export class VoterRunner {
     this.#history = new ExposureHistory(lookup.manifest.digest, credential, this.storageKey);
   }
 
-  cast(choice: number, castId: string): Promise<SessionView | null> {
+  cast(answers: Answers, castId: string): Promise<SessionView | null> {
     const timeMs = performance.now();
     this.confirmedCastId = castId;
     return this.#runTask(timeMs, (options) =>
-      this.client.cast(choice, options, { castId, timeMs }),
+      this.client.cast(answers, options, { castId, timeMs }),
     );
   }
 

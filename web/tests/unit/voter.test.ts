@@ -129,7 +129,7 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
     sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle", 1250]));
   }
   expect(save).toHaveBeenCalledOnce();
-  expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
+  expect(await client.cast([[1]], options)).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
@@ -141,7 +141,7 @@ test("resets the backoff once a gateway has admitted the cast to the lobby", asy
     return index <= 8 ? redirect : REFUSAL;
   };
   await loadClient();
-  await waitForResult(client.cast(1, options), 10);
+  await waitForResult(client.cast([[1]], options), 10);
   const getStartMs = (index: number) => getItem(sockets, index).startMs;
   expect(getStartMs(8) - getStartMs(7)).toBeGreaterThan(2000);
   expect(getStartMs(9) - getStartMs(8)).toBeLessThan(2000);
@@ -154,7 +154,7 @@ test("casts with the page's election key, after a Welcome without the key's proo
   await loadClient(null, base64.decode(vectors.electionKey));
   expect(await client.open()).toMatchObject({ period: "open", refusal: null });
   expect(client.device.buildOpen()).toMatchObject({ hasElectionKey: true });
-  expect(await client.cast(1, options)).toEqual({ reason: "too_few_voters" });
+  expect(await client.cast([[1]], options)).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
@@ -167,7 +167,7 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
       return socketIndex > 0 ? REFUSAL : undefined;
     };
   });
-  const result = client.cast(1, options);
+  const result = client.cast([[1]], options);
   await helloSent;
   await vi.advanceTimersByTimeAsync(150);
   expect(await result).toEqual({ reason: "too_few_voters" });
@@ -180,7 +180,7 @@ test("signs each Hello for the server of its connection", async () => {
   await loadClient();
   await client.open();
   getReply = (_tag, socketIndex) => (socketIndex > 0 ? REFUSAL : undefined);
-  await waitForResult(client.cast(1, options));
+  await waitForResult(client.cast([[1]], options));
   expect(sockets).toHaveLength(2);
   for (const { url, sent } of sockets) {
     const hello = sent.at(-1) as [string, number, Uint8Array, [Uint8Array[]], ...Uint8Array[]];
@@ -204,7 +204,7 @@ test("keeps its join after one server's invalid frame, but not after a second on
   const replies = [WELCOME, frame, frame, REFUSAL];
   getReply = () => replies.shift();
   await loadClient();
-  expect(await waitForResult(client.cast(0, options))).toEqual({ reason: "too_few_voters" });
+  expect(await waitForResult(client.cast([[0]], options))).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
   expect(joins[1]).toEqual(joins[0]);
@@ -216,7 +216,7 @@ test.each(["cast", "resume"])("the Hello of a %s states the time of a slow write
   await loadClient(state, state && base64.decode(vectors.electionKey));
   const save = () => new Promise<void>((resolve) => setTimeout(resolve, 6000));
   await waitForResult(client.load({ save }, state), 100);
-  await waitForResult(state ? client.resume(options) : client.cast(1, options), 100);
+  await waitForResult(state ? client.resume(options) : client.cast([[1]], options), 100);
   const hello = sockets.flatMap((socket) => socket.sent).find((frame) => frame[0] === "hello");
   expect(hello?.[RESPONSE_TIME_INDEX]).toBeGreaterThanOrEqual(6000);
 });
@@ -257,14 +257,14 @@ test("a refusal from before the cast does not confirm a later one", async () => 
   const refusal = getDeviceVector("refusal wrong_code").frame;
   device.gatewayName = "honest";
   await device.handleFrame(refusal);
-  await device.cast(0);
+  await device.cast([[0]]);
   device.gatewayName = "malicious";
   expect(await device.handleFrame(refusal)).toEqual({ retryAfterMs: 0 });
 });
 
 test("votes again through another gateway", async () => {
   await loadClient();
-  for (let index = 0; index < 2; index++) await waitForResult(client.cast(0, options));
+  for (let index = 0; index < 2; index++) await waitForResult(client.cast([[0]], options));
   expect(new Set(sockets.map((socket) => socket.url.split("?")[0])).size).toBe(2);
 });
 
@@ -283,7 +283,7 @@ test("keeps trying without the election key, at bounded intervals", async () => 
     isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
   );
   await loadClient();
-  const result = client.cast(1, options);
+  const result = client.cast([[1]], options);
   await vi.advanceTimersByTimeAsync(200_000);
   const intervalsMs = attemptTimesMs
     .slice(1)
@@ -296,7 +296,7 @@ test("keeps trying without the election key, at bounded intervals", async () => 
 test("an outage does not raise Firefox's delay of WebSockets above 2 s", async () => {
   isReachable = () => false;
   await loadClient();
-  await waitForResult(client.cast(1, options), 1000);
+  await waitForResult(client.cast([[1]], options), 1000);
   const failures = new Map<string, { timeMs: number; delayMs: number }>();
   for (const { url, startMs } of sockets) {
     const last = failures.get(url);
@@ -312,7 +312,7 @@ test("another browser returns after an outage although the servers refuse reader
   vi.stubGlobal("navigator", { userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0" });
   isReachable = () => Date.now() > 70_000;
   await loadClient();
-  const result = client.cast(1, options);
+  const result = client.cast([[1]], options);
   await vi.advanceTimersByTimeAsync(70_000 + MAX_BACKOFF_MS);
   expect(listSentTags().flat()).toContain("open");
   await waitForResult(result, 10);
@@ -385,7 +385,7 @@ test.for([-3_600_000, 600_000])(
       vi.setSystemTime(stepMs);
       return tag === "open" ? WELCOME : REFUSAL;
     };
-    await client.cast(1, options);
+    await client.cast([[1]], options);
     expect(sockets[0]?.sent[1]?.at(-3)).toBe(0);
   },
 );
@@ -398,7 +398,7 @@ test.for([-60_000, 600_000])(
       new Device(manifest, credential, election),
     ];
     await device.load(null);
-    const { state } = await device.cast(1);
+    const { state } = await device.cast([[1]]);
     vi.advanceTimersByTime(120_000);
     vi.setSystemTime(Date.now() + stepMs);
     const step = await device.handleFrame(encode(["waiting", 1000, false, "lobby", 1000]));
@@ -411,7 +411,7 @@ test("a cast without a connection stores its time again after a clock step", asy
   isReachable = () => false;
   await loadClient();
   const controller = new AbortController();
-  const result = client.cast(1, { ...options, signal: controller.signal });
+  const result = client.cast([[1]], { ...options, signal: controller.signal });
   await waitForResult(sleep(60_000), 1000);
   vi.setSystemTime(Date.now() - 3_600_000);
   await waitForResult(sleep(40_000), 1000);
@@ -425,7 +425,7 @@ test("a cast without a connection stores its time again after a clock step", asy
 test("the wait for another tab counts toward the deadline", async () => {
   isReachable = () => false;
   await loadClient();
-  const result = client.cast(1, options, { castId: "", timeMs: performance.now() - 280_000 });
+  const result = client.cast([[1]], options, { castId: "", timeMs: performance.now() - 280_000 });
   expect(await waitForResult(result, 100)).toEqual({ reason: "no_receipt" });
   expect(Date.now()).toBeLessThan(20_000);
 });
@@ -479,7 +479,7 @@ test("an aborted cast throws the signal's reason and closes its connection", asy
     controller.abort(new Error("superseded"));
     return undefined;
   };
-  await expect(client.cast(1, { ...options, signal: controller.signal })).rejects.toThrow(
+  await expect(client.cast([[1]], { ...options, signal: controller.signal })).rejects.toThrow(
     "superseded",
   );
   expect(sockets.map((socket) => socket.readyState)).toEqual([3]);
