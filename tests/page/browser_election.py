@@ -15,16 +15,19 @@ from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
+from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import format_code
 from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
 from ruvera.page import local_server
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.page.ballot_types import BALLOT_TYPES
 from tests.page.election_controller import ElectionController, cast_ballots
 from tests.support.amendments import sign_next_amendment
 
 OFFICER_KEY = SigningKey(bytes(32))
 HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
+ORGANIZATION = "Riverside <Housing> Cooperative"
 GRACE_S = 30
 AMENDMENT_TIMEOUT_S = 60
 ROLL_SIZE = 400
@@ -36,7 +39,7 @@ class Controller(ElectionController):
         self._replacements: dict[str, list | None] = {}
         self._open_clients: list[VoterClient] = []
 
-    async def cast_ballots(self, voter_indexes: list[int], choice: int) -> list[str]:
+    async def cast_ballots(self, voter_indexes: list[int], choice: Choice) -> list[str]:
         credentials = list(map(self.cluster.get_credential, voter_indexes))
         return await cast_ballots(self.cluster.manifest, credentials, choice)
 
@@ -98,7 +101,7 @@ class Controller(ElectionController):
 
 
 async def run_election(
-    directory: Path, server_count: int, option_count: int, duration_s: int
+    directory: Path, server_count: int, option_count: int, duration_s: int, ballot_type: str = ""
 ) -> None:
     async with LocalCluster(directory, server_count, ROLL_SIZE, option_count) as cluster:
         template_path = directory / "prepared/manifest-template.json"
@@ -107,6 +110,10 @@ async def run_election(
             officer_key=OFFICER_KEY.public_key,
             help_contact=HELP_CONTACT,
         )
+        if ballot_type:
+            template = msgspec.structs.replace(
+                template, questions=BALLOT_TYPES[ballot_type], organization=ORGANIZATION
+            )
         template_path.write_bytes(encode_manifest(template))
         await cluster.start(int(time.time()), int(time.time()) + duration_s, GRACE_S)
         await cluster.wait_until_open()
@@ -118,4 +125,5 @@ async def run_election(
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory(prefix="ruvera-browser-") as temporary_directory:
-        asyncio.run(run_election(Path(temporary_directory), *map(int, sys.argv[1:])))
+        arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:]]
+        asyncio.run(run_election(Path(temporary_directory), *arguments))

@@ -18,6 +18,7 @@ from ruvera.election.roll import Roll
 from ruvera.page.site import build_site, pin_manifest
 from ruvera.protocol import frames
 from ruvera.serialization import encode
+from tests.page.ballot_types import BALLOT_TYPES
 from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
@@ -41,9 +42,9 @@ class RemoteVoter(LocalVoter):
         return read_frame()
 
 
-def create_full_size_ledger(option_count: int, voter_count: int) -> LedgerBuilder:
+def create_full_size_ledger(ballot_type: str, voter_count: int) -> LedgerBuilder:
     """Pad the roll with random keys, so that Merkle proofs have their production depth."""
-    election = create_test_election(SERVER_COUNT, voter_count, option_count)
+    election = create_test_election(SERVER_COUNT, voter_count, questions=BALLOT_TYPES[ballot_type])
     keys = [election.roll.get_public_key(index) for index in range(voter_count)]
     rng = Random(0)
     roll = Roll.from_public_keys(
@@ -59,8 +60,8 @@ def create_full_size_ledger(option_count: int, voter_count: int) -> LedgerBuilde
     return ledger
 
 
-def run_clusters(option_count: int, cluster_size: int, cluster_count: int) -> None:
-    ledger = create_full_size_ledger(option_count, cluster_size * cluster_count)
+def run_clusters(ballot_type: str, cluster_size: int, cluster_count: int) -> None:
+    ledger = create_full_size_ledger(ballot_type, cluster_size * cluster_count)
     urls = expand_server_urls(ledger.manifest, "https://{name}.tally.example.org")
     site = build_site(ledger.manifest, urls)
     credentials = ledger.election.credentials[::cluster_size]
@@ -86,4 +87,4 @@ def run_clusters(option_count: int, cluster_size: int, cluster_count: int) -> No
 
 
 if __name__ == "__main__":
-    run_clusters(*map(int, sys.argv[1:]))
+    run_clusters(sys.argv[1], *map(int, sys.argv[2:]))

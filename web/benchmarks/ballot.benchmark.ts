@@ -16,6 +16,7 @@ import { computeMedian } from "./statistics.ts";
 
 const REPEAT_COUNT = 5;
 const THROTTLING_RATES = [1, 4];
+const CLUSTER_STEPS = ["deal", "confirm", "release", "receipt"];
 
 interface Setup {
   manifest: unknown;
@@ -66,14 +67,17 @@ async function measureBallot(
     `${getItem(outputFiles, 0).text}; globalThis.harness = harness; null`,
   );
   await measureCall("open", "openBallot", setup.manifest, setup.opening, code);
-  await measureCall("precompute", "precomputeCoefficients");
+  await measureCall("precompute", "prepareBallot");
   let reply = await measureCall("join", "castBallot");
-  for (const step of ["deal", "confirm", "release", "receipt"]) {
+  for (const step of CLUSTER_STEPS) {
     gateway.sendValue(reply);
     reply = await measureCall(step, "handleFrame", await gateway.receiveValue());
   }
   expect(reply).toBe("saved");
-  timings.total = Object.values(timings).reduce((sum, elapsedMs) => sum + elapsedMs);
+  const sumSteps = (steps: string[]) =>
+    steps.reduce((sum, step) => sum + (timings[step] ?? NaN), 0);
+  timings.total = sumSteps(Object.keys(timings));
+  timings["after the click"] = sumSteps(["join", ...CLUSTER_STEPS]);
   await page.close();
   return timings;
 }
@@ -88,11 +92,12 @@ function summarizeRuns(runs: Timings[]): string {
 }
 
 test.for([
-  [2, 25],
-  [2, 50],
-  [8, 25],
-  [8, 50],
-])("%i options, cluster of %i", async (parameters) => {
+  ["yes/no", 20],
+  ["yes/no", 50],
+  ["reference", 20],
+  ["reference", 50],
+  ["128 slots", 20],
+])("%s, cluster of %i", async (parameters) => {
   const browser = await launchBrowser();
   onTestFinished(() => browser.close());
   const runCount = REPEAT_COUNT * THROTTLING_RATES.length;
@@ -104,7 +109,7 @@ test.for([
     const { rate, runs } = getItem(series, index % series.length);
     runs.push(await measureBallot(browser, gateway, setup, code, rate));
   }
-  const heading = `${parameters.join(" options, ")} members: ${setup.gzipBytes} bytes with gzip; ms, median (maximum)`;
+  const heading = `${parameters.join(", ")} members: ${setup.gzipBytes} bytes with gzip; ms, median (maximum)`;
   console.log(
     [heading, ...series.map(({ rate, runs }) => `${rate}x: ${summarizeRuns(runs)}`)].join("\n"),
   );

@@ -25,12 +25,15 @@ export async function openBallot(
   device = new Device(manifest, await parseCode(code, manifest.electionId), election);
 }
 
-export async function precomputeCoefficients(): Promise<void> {
+export async function prepareBallot(): Promise<void> {
   while (await device.prepareNextPart());
 }
 
 export async function castBallot(): Promise<string> {
-  await device.cast([[1]]);
+  const answers = election.manifest.questions.map(({ maxChoices }) =>
+    Array.from({ length: maxChoices }, (_, index) => index + 1),
+  );
+  await device.cast(answers);
   return base64.encode(encodeDeviceFrame(await device.buildHello(0)));
 }
 

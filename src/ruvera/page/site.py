@@ -92,7 +92,6 @@ def pin_manifest(
         "digest": manifest.digest,
         "organization": manifest.organization,
         "questions": list(map(_describe_question, manifest.questions)),
-        "slotCount": manifest.slot_count,
         "opensAtS": manifest.opens_at_s,
         "closesAtS": manifest.closes_at_s,
         "helpContact": manifest.help_contact,

@@ -16,6 +16,7 @@ import {
   openDevice,
   overrideSiteData,
   prependWorkerSource,
+  pressKeys,
   readStoredStates,
   reviewChoice,
   waitForHeading,
@@ -27,10 +28,6 @@ import { runRuvera } from "../support/python.ts";
 import { vectors } from "../support/vectors.ts";
 
 const { browser, election } = await startSuite();
-
-async function pressKeys(page: Page, ...keys: string[]): Promise<void> {
-  for (const key of keys) await page.keyboard.press(key);
-}
 
 describe("voter page", () => {
   test("a member votes by keyboard alone, then saves, prints, checks and refetches the receipt", async () => {

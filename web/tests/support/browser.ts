@@ -85,6 +85,10 @@ export async function clickButton(page: Page, name: string): Promise<void> {
   await page.getByRole("button", { name }).click();
 }
 
+export async function pressKeys(page: Page, ...keys: string[]): Promise<void> {
+  for (const key of keys) await page.keyboard.press(key);
+}
+
 /** Answers the question that a page asks before it shows a code of an earlier page load. */
 export async function confirmOwner(page: Page, code: string): Promise<void> {
   await page.getByLabel("Last four characters").fill(code.slice(-4));

@@ -46,7 +46,7 @@ async function handleRequest(request: Request): Promise<Step> {
     const hasNewJoin = step.state !== undefined && step.retryAfterMs !== undefined;
     return hasNewJoin ? { ...step, frame: await device.buildHello(0) } : step;
   }
-  return { ...(await device.cast(request.choice)), frame: await device.buildHello(0) };
+  return { ...(await device.cast([[request.choice]])), frame: await device.buildHello(0) };
 }
 
 for await (const line of createInterface(process.stdin)) {

@@ -26,12 +26,14 @@ export async function startElection({
   serverCount = 5,
   optionCount = 2,
   durationS = 86_400,
+  // A key of BALLOT_TYPES in tests/page/ballot_types.py, which replaces `optionCount`.
+  ballotType = "",
   moduleName = "tests.page.browser_election",
   checkoutDirectory = REPOSITORY_DIRECTORY,
 } = {}) {
   const python = startPythonModule(
     moduleName,
-    [serverCount, optionCount, durationS],
+    [serverCount, optionCount, durationS, ...(ballotType ? [ballotType] : [])],
     checkoutDirectory,
   );
   const { codes, ...description } = await python.receiveValue<Description>();

@@ -28,7 +28,7 @@ export async function runRuvera(
 /** Starts a Python module that exchanges one JSON value on each line of stdin and stdout. */
 export function startPythonModule(
   name: string,
-  moduleArguments: number[],
+  moduleArguments: (number | string)[],
   checkoutDirectory = REPOSITORY_DIRECTORY,
 ) {
   const child = spawn(PYTHON, ["-m", name, ...moduleArguments.map(String)], {

@@ -195,11 +195,11 @@ test("StateStore returns the intact copy of a damaged state", async () => {
 });
 
 test("ElectionContext never returns a coefficient twice", () => {
-  election.precomputeCoefficients();
+  while (election.precomputeCoefficient());
   const scalars = [20, 20, 20]
     .flatMap((count) => election.takeRandomCoefficients(count))
     .flatMap(({ opening }) => opening);
-  expect(new Set(scalars).size).toBe(120);
+  expect(new Set(scalars).size).toBe(60 * election.openingSize);
 });
 
 test("StateStore returns no bytes if both copies are damaged", async () => {

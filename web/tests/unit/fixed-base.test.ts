@@ -1,6 +1,9 @@
 import { expect, test } from "vitest";
-import { commitOpenings } from "../../src/crypto/elgamal.ts";
-import { combineGenerators, type Term } from "../../src/crypto/fixed-base.ts";
+import {
+  combineGenerators,
+  combineManyGenerators,
+  type Term,
+} from "../../src/crypto/fixed-base.ts";
 import {
   BASE,
   encodePoints,
@@ -31,6 +34,7 @@ function expectEqualToNoble(combinations: Term[][]): void {
     ),
   );
   expect(encodePoints(combineGenerators(combinations))).toEqual(encodePoints(expected));
+  expect(encodePoints(combinations.map(combineManyGenerators))).toEqual(encodePoints(expected));
 }
 
 test("a batch with one and two terms equals noble's multiplication", () => {
@@ -70,5 +74,5 @@ test("equal points, opposite points and the identity are added correctly", () =>
 });
 
 test("an empty batch yields no point", () => {
-  expect(commitOpenings(BASE, [])).toEqual([]);
+  expect(combineGenerators([])).toEqual([]);
 });

@@ -1,46 +1,68 @@
-/** What the sequence of the page's field operations reveals about its choice. */
+/** What the sequence of the page's field operations reveals about its answers. */
 
 import { expect, test, vi } from "vitest";
-import { getItem } from "../../src/arrays.ts";
-import { commitOpenings, type Opening, PADDED_BITS } from "../../src/crypto/elgamal.ts";
-import { encodePoints, generateScalar } from "../../src/crypto/group.ts";
-import { proveBallot } from "../../src/crypto/proofs.ts";
+import { PreparedBallot } from "../../src/crypto/ballot.ts";
+import { CommitmentKey } from "../../src/crypto/commitments.ts";
+import { buildConstraints, encodeAnswers } from "../../src/election/ballot-layout.ts";
+import type { Answers } from "../../src/election/question.ts";
+import { createQuestion } from "../support/questions.ts";
 import { election } from "../support/vectors.ts";
 
 const operations = vi.hoisted((): PropertyKey[] => []);
 
-vi.mock("../../src/crypto/group.ts", async (importOriginal) => {
-  const group = await importOriginal<typeof import("../../src/crypto/group.ts")>();
-  const field = new Proxy(
-    {},
-    {
-      get(_, name): unknown {
-        operations.push(name);
-        return Reflect.get(group.Point.Fp, name);
-      },
-    },
-  );
-  // noble freezes Point, so the proxy needs another target.
-  const Point = new Proxy(() => undefined, {
-    get: (_, name): unknown => (name === "Fp" ? field : Reflect.get(group.Point, name)),
+// Builds the curve on a field that records each call, noble's own point arithmetic included.
+vi.mock("@noble/curves/secp256k1.js", async (importOriginal) => {
+  const { secp256k1 } = await importOriginal<typeof import("@noble/curves/secp256k1.js")>();
+  const { weierstrass } = await import("@noble/curves/abstract/weierstrass.js");
+  const field = secp256k1.Point.Fp;
+  const names = [
+    ...Object.keys(field),
+    ...Object.getOwnPropertyNames(Object.getPrototypeOf(field)),
+  ];
+  const members = names.map((name) => {
+    const member: unknown = Reflect.get(field, name);
+    if (typeof member !== "function") return [name, member];
+    const recordCall = (...values: unknown[]): unknown => {
+      operations.push(name);
+      return Reflect.apply(member, field, values);
+    };
+    return [name, recordCall];
   });
-  return { ...group, Point };
+  const Point = weierstrass(secp256k1.Point.CURVE(), {
+    Fp: Object.fromEntries(members) as typeof field,
+  });
+  return { secp256k1: { ...secp256k1, Point } };
 });
 
-function recordOperations(choice: number): string {
-  const openings = [1, 2].map((slot): Opening => [
-    getItem(PADDED_BITS, Number(choice === slot)),
-    generateScalar(),
-  ]);
+const questions = [
+  createQuestion({ options: ["For", "Against", "Abstain"] }),
+  createQuestion(
+    { options: ["A", "B", "C", "D", "None"] },
+    { minChoices: 0, maxChoices: 3, exclusiveOptions: [4] },
+  ),
+];
+const constraints = buildConstraints(questions);
+const key = new CommitmentKey(election.electionKey, constraints.witnessSize);
+
+function recordOperations(answers: Answers): string {
+  const preparedBallot = new PreparedBallot(key, constraints, new Uint8Array(32));
   operations.length = 0;
-  const commitments = encodePoints(commitOpenings(election.electionKey, openings));
-  proveBallot(election.electionKey, new Uint8Array(32), commitments, openings);
+  preparedBallot.sealBallot(encodeAnswers(questions, answers));
   return operations.map(String).join();
 }
 
-test("every choice makes the same field operations in the same order", () => {
-  recordOperations(0); // Builds the tables.
-  const traces = [0, 1, 2].map(recordOperations);
-  expect(traces[0]).toContain("invertBatch");
+test("all answers make the same field operations in the same order", () => {
+  const ballots = [0, 1, 2].flatMap((option) =>
+    [[], [0], [1, 3], [0, 1, 2], [4]].map((answer) => [[option], answer]),
+  );
+  const traces = ballots.map(recordOperations);
+  expect(traces[0]).toMatch(/mul,.*invertBatch/);
   expect(new Set(traces).size).toBe(1);
+});
+
+test("a prepared ballot serves one ballot, even for equal answers", () => {
+  const preparedBallot = new PreparedBallot(key, constraints, new Uint8Array(32));
+  const slotValues = encodeAnswers(questions, [[0], []]);
+  preparedBallot.sealBallot(slotValues);
+  expect(() => preparedBallot.sealBallot(slotValues)).toThrow("already called");
 });

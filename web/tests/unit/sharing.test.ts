@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
-import { addOpenings, commitOpenings, generateOpening } from "../../src/crypto/elgamal.ts";
+import { CommitmentKey } from "../../src/crypto/commitments.ts";
 import {
+  addOpenings,
   computeLagrangeWeight,
   evaluateCommitments,
   evaluatePolynomial,
@@ -9,19 +10,21 @@ import {
 import { computeThreshold } from "../../src/election/limits.ts";
 import { election } from "../support/vectors.ts";
 
+const key = new CommitmentKey(election.electionKey, 3);
+
 test.for([10, 25, 50])(
   "each of %i shares matches the commitments, and they sum to the secret",
   (size) => {
-    const coefficients = Array.from(
-      { length: computeThreshold({ version: 1 }, size) },
-      generateOpening,
+    const coefficients = Array.from({ length: computeThreshold(size) }, () =>
+      key.generateOpening(),
     );
-    const commitments = commitOpenings(election.electionKey, coefficients);
+    const commitments = coefficients.map((opening) => key.commitVector(opening));
     const shares = Array.from({ length: size }, (_, index) => {
       const position = index + 1;
-      const opening = scaleOpening(evaluatePolynomial(coefficients, position), 1n);
-      const [commitment] = commitOpenings(election.electionKey, [opening]);
-      expect(commitment?.equals(evaluateCommitments(commitments, position))).toBe(true);
+      const opening = evaluatePolynomial(coefficients, position);
+      expect(key.commitVector(opening).equals(evaluateCommitments(commitments, position))).toBe(
+        true,
+      );
       return scaleOpening(opening, computeLagrangeWeight(position, size));
     });
     expect(scaleOpening(shares.reduce(addOpenings), 1n)).toEqual(coefficients[0]);

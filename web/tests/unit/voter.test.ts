@@ -11,7 +11,7 @@ import { StorageError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
-import { decryptSecrets, minimizeDeviceState } from "../../src/protocol/device-state.ts";
+import { minimizeDeviceState } from "../../src/protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, Device, RECENT_RECEIPT_MS } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
 
@@ -485,35 +485,6 @@ test("an aborted cast throws the signal's reason and closes its connection", asy
   expect(sockets.map((socket) => socket.readyState)).toEqual([3]);
 });
 
-test("a version 1 state loses its plaintext secrets and can still deal", async () => {
-  const { frame, state } = getDeviceVector("roster");
-  const fields = decode(state) as { attempt: [unknown, unknown, Uint8Array] };
-  const [join, signingSeed, encryptedSecrets] = fields.attempt;
-  const secrets = await decryptSecrets(credential, encryptedSecrets);
-  const attempt = [join, signingSeed, secrets.slice(0, 32), secrets.slice(32), null];
-  await loadClient(encode({ ...fields, version: 1, is_exposed: true, attempt }));
-  expect(decode(savedState)).toMatchObject({ version: 2, exposure_count: 1 });
-  expect(Buffer.from(savedState).includes(Buffer.from(secrets.slice(32)))).toBe(false);
-  const device = new Device(manifest, credential, election);
-  await device.load(savedState);
-  device.resume();
-  expect((await device.handleFrame(frame)).frame?.tag).toBe("deal");
-});
-
-test("a version 1 seat loses its pair secrets and keeps its progress", async () => {
-  const fields = decode(getDeviceVector("receipt").state) as { attempt: unknown[][][] };
-  const [join, signingSeed, , [cluster = [], position, , deal, positions, sum] = []] =
-    fields.attempt;
-  const pairSecrets = Array<Uint8Array>(11).fill(new Uint8Array(32).fill(7));
-  const oldCluster = [...cluster.slice(0, 2), Array<boolean>(11).fill(false)];
-  const certificate = ["certificate", cluster[0], positions, []];
-  const seat = [oldCluster, position, pairSecrets, deal, positions, sum, certificate, true, false];
-  const attempt = [join, signingSeed, new Uint8Array(), new Uint8Array(), seat];
-  await loadClient(encode({ ...fields, version: 1, is_exposed: false, attempt }));
-  expect(client.device.stage).toBe("released");
-  expect(Buffer.from(savedState).includes(Buffer.alloc(32, 7))).toBe(false);
-});
-
 test("a minimized state keeps an unresolved seat, but no cast and no undealt join", async () => {
   await loadClient(minimizeDeviceState(getDeviceVector("roster").state));
   expect(decode(savedState)).toMatchObject({ attempt: null, cast_at_s: null, cast_digests: [] });
@@ -524,12 +495,5 @@ test("a minimized state keeps an unresolved seat, but no cast and no undealt joi
 test("a damaged state is replaced by an exposed one, but a later version is refused", async () => {
   await loadClient(getDeviceVector("roster").state.slice(0, -1));
   expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 2 });
-  await expect(loadClient(encode({ version: 3 }))).rejects.toThrow("malformed device state");
-});
-
-test("a join in a state of an earlier release shows a timely beginning", async () => {
-  const fields = decode(getDeviceVector("roster").state) as { began_in_time?: boolean };
-  delete fields.began_in_time;
-  await loadClient(minimizeDeviceState(encode(fields)));
-  expect(decode(savedState)).toMatchObject({ began_in_time: true });
+  await expect(loadClient(encode({ version: 4 }))).rejects.toThrow("malformed device state");
 });
