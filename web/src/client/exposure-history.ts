@@ -30,7 +30,7 @@ export class ExposureHistory {
     const marker = this.#getMemberMarker(this.stateKey);
     if (!(await marker.isClaimed())) await marker.claim();
     const state = data
-      ? await loadDeviceState(data, this.manifestDigest, this.credential)
+      ? loadDeviceState(data, this.manifestDigest, this.credential)
       : createDeviceState(this.manifestDigest, this.credential.voterIndex);
     if (state.attempt || state.receipt) return data;
     const otherKeys = (await listStateKeys()).filter(
@@ -57,8 +57,11 @@ export class ExposureHistory {
       const state = createDeviceState(this.manifestDigest, this.credential.voterIndex);
       return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
     }
-    // Loading another member's state throws.
-    return loadDeviceState(data, this.manifestDigest, this.credential).catch(() => null);
+    try {
+      return loadDeviceState(data, this.manifestDigest, this.credential);
+    } catch {
+      return null; // The state is another member's.
+    }
   }
 
   /** Returns the row whose existence shows that `stateKey` is this member's, even if damaged. */

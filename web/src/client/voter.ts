@@ -77,7 +77,7 @@ export class VoterClient {
   load(store: Pick<StateStore, "save">, storedState: Uint8Array | null): Promise<void> {
     return this.#serialize(async () => {
       this.#store = store;
-      await this.persistStep(await this.device.load(storedState));
+      await this.persistStep(this.device.load(storedState));
     });
   }
 

@@ -12,6 +12,16 @@ export function evaluatePolynomial(coefficients: readonly Opening[], position: n
   );
 }
 
+/** Returns the Lagrange-weighted shares of the positions 1 to `size`. They sum to f(0). */
+export function computeShares(coefficients: readonly Opening[], size: number): Opening[] {
+  return Array.from({ length: size }, (_, index) =>
+    scaleOpening(
+      evaluatePolynomial(coefficients, index + 1),
+      computeLagrangeWeight(index + 1, size),
+    ),
+  );
+}
+
 /** Returns the commitment to f(`position`), given commitments to the coefficients of f. */
 export function evaluateCommitments(points: readonly Point[], position: number): Point {
   return points.reduceRight((sum, point) => multiplyByPosition(sum, position).add(point));

@@ -121,11 +121,11 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
 }
 
 /** Decodes `data`. A damaged state gets the strictest exposure count. */
-export async function loadDeviceState(
+export function loadDeviceState(
   data: Uint8Array,
   manifestDigest: Uint8Array,
   credential: Credential,
-): Promise<DeviceState> {
+): DeviceState {
   if (isDamagedState(data)) {
     const state = createDeviceState(manifestDigest, credential.voterIndex);
     return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };

@@ -203,11 +203,11 @@ export class Device {
   }
 
   /** Replaces the state, which another tab may have changed, and records when the voter began. */
-  async load(storedState: Uint8Array | null): Promise<Step> {
+  load(storedState: Uint8Array | null): Step {
     const { manifest, credential } = this;
     const previousState = this.#state;
     const state = storedState
-      ? await loadDeviceState(storedState, manifest.digest, credential)
+      ? loadDeviceState(storedState, manifest.digest, credential)
       : createDeviceState(manifest.digest, credential.voterIndex);
     const beginTimesS = [previousState, state].map((item) => item.began_at_s ?? Infinity);
     state.began_at_s = Math.min(

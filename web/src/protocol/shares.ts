@@ -15,8 +15,8 @@ import { importKeyPair } from "../crypto/key-pair.ts";
 import {
   addOpenings,
   computeLagrangeWeight,
+  computeShares,
   evaluateCommitments,
-  evaluatePolynomial,
   scaleOpening,
 } from "../crypto/sharing.ts";
 import { VerificationError } from "../errors.ts";
@@ -64,15 +64,14 @@ export class ShareExchange {
   ): Promise<{ commitments: Uint8Array; shares: Uint8Array }> {
     const polynomial = [remainder, ...this.election.takeRandomCoefficients(this.#threshold - 1)];
     const openings = polynomial.map((item) => item.opening);
-    const shares = pairSecrets.map((secret, index) => {
-      const receiver = index + 1;
-      const weight = computeLagrangeWeight(receiver, this.#size);
-      const share = scaleOpening(evaluatePolynomial(openings, receiver), weight);
-      return encryptOnce(
-        deriveShareKey(secret, this.seat.cluster.clusterId, this.seat.position, receiver),
-        encodeScalars(share),
-      );
-    });
+    const { cluster, position } = this.seat;
+    const shares = zipArrays(pairSecrets, computeShares(openings, this.#size)).map(
+      ([secret, share], index) =>
+        encryptOnce(
+          deriveShareKey(secret, cluster.clusterId, position, index + 1),
+          encodeScalars(share),
+        ),
+    );
     return {
       commitments: concatBytes(...polynomial.map((item) => item.commitment)),
       shares: concatBytes(...(await Promise.all(shares))),

@@ -37,7 +37,7 @@ async function handleRequest(request: Request): Promise<Step> {
   const device = devices.get(request.id);
   if (!device) throw new Error(`device ${request.id} does not exist`);
   if ("reloadedState" in request) {
-    await device.load(base64.decode(request.reloadedState));
+    device.load(base64.decode(request.reloadedState));
     device.resume();
     return { ...(await device.replaceJoin()), frame: await device.buildHello(0) };
   }

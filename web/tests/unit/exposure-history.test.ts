@@ -96,7 +96,7 @@ test("a failed read of a replaced code's state does not reset the exposure count
 test("clearing the state of a tab that closed at its receipt keeps the sum", async () => {
   const { frame, state } = getDeviceVector("receipt");
   const device = new Device({ ...manifest, faultLimit: 0 }, credential, election);
-  await device.load(state);
+  device.load(state);
   device.resume();
   await saveOtherState((await device.handleFrame(frame)).state ?? state);
   const request = (_key: string, _options: object, task: (lock: object) => unknown) => task({});

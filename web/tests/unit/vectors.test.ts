@@ -1,15 +1,21 @@
 /** The TypeScript side of the shared vectors. tests/page/test_vectors.py is the other side. */
 
+import { sha256 } from "@noble/hashes/sha2.js";
 import { base64 } from "@scure/base";
-import { expect, test, vi } from "vitest";
+import { describe, expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
-import { decodeOpenings } from "../../src/crypto/elgamal.ts";
+import { concatBytes } from "../../src/bytes.ts";
+import { computeRemainderCommitment, PreparedBallot } from "../../src/crypto/ballot.ts";
 import * as group from "../../src/crypto/group.ts";
 import { hashLeaf, verifyInclusion, verifyMultiproof } from "../../src/crypto/merkle.ts";
-import { proveBallot, sealWithProof } from "../../src/crypto/proofs.ts";
+import { computeShares } from "../../src/crypto/sharing.ts";
+import { encodeAnswers } from "../../src/election/ballot-layout.ts";
 import { parseCode } from "../../src/election/credentials.ts";
+import { computeThreshold } from "../../src/election/limits.ts";
+import { Manifest } from "../../src/election/manifest.ts";
 import { decodeReceipt, encodeReceipt, verifyReceipt } from "../../src/election/receipt.ts";
 import { VerificationError } from "../../src/errors.ts";
+import { ElectionContext } from "../../src/protocol/context.ts";
 import { loadDeviceState } from "../../src/protocol/device-state.ts";
 import { Device } from "../../src/protocol/device.ts";
 import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame } from "../../src/protocol/frames.ts";
@@ -68,26 +74,41 @@ test.for(vectors.multiproofs)("multiproof of leaves $indexes", ({ size, root, in
   }
 });
 
-test.for(vectors.proofs)("proofs of $slotCount slots equal Python's for equal nonces", (vector) => {
-  const replayNonces = () => {
-    const nonces = group.decodeScalars(base64.decode(vector.nonces), 3 * vector.slotCount + 3);
-    let index = 0;
-    vi.spyOn(group, "generateScalar").mockImplementation(() => getItem(nonces, index++));
-  };
-  const context = base64.decode(vector.context);
-  const openings = decodeOpenings(base64.decode(vector.openings), vector.slotCount);
-  replayNonces();
-  const ballotProof = proveBallot(
-    election.electionKey,
-    context,
-    base64.decode(vector.commitments),
-    openings,
-  );
-  expect(base64.encode(ballotProof)).toBe(vector.ballotProof);
-  replayNonces();
-  const { ciphertexts, proof } = sealWithProof(election.electionKey, context, openings);
-  expect(base64.encode(ciphertexts)).toBe(vector.ciphertexts);
-  expect(base64.encode(proof)).toBe(vector.sealedProof);
+describe.for(vectors.ballots)("ballot: $name", (vector) => {
+  const ballotManifest = Manifest.parse(vector.manifest);
+  const { questions } = ballotManifest;
+
+  test.for(vector.cases)("answers $answers give Python's bytes for equal scalars", (item) => {
+    const data = base64.decode(vector.scalars);
+    const scalars = group.decodeScalars(data, data.length / group.SCALAR_SIZE);
+    vi.spyOn(group, "generateScalar").mockImplementation(() => getItem(scalars.splice(0, 1), 0));
+    const context = new ElectionContext(ballotManifest, election.electionKey);
+    const { commitmentKey, constraints } = context;
+    if (item.answers) expect(encodeAnswers(questions, item.answers)).toEqual(item.slotValues);
+    const prepared = new PreparedBallot(commitmentKey, constraints, base64.decode(vector.context));
+    const { ballot, remainder } = prepared.sealBallot(item.slotValues);
+    const coefficients = context.takeRandomCoefficients(computeThreshold(item.memberCount) - 1);
+    const openings = [remainder, ...coefficients.map(({ opening }) => opening)];
+    const shares = computeShares(openings, item.memberCount);
+    const commitments = concatBytes(
+      group.encodePoint(computeRemainderCommitment(commitmentKey, ballot)),
+      ...coefficients.map(({ commitment }) => commitment),
+    );
+    const parts = [ballot.commitment, ballot.validityProof, ballot.sealedPad, ballot.padProof];
+    expect(item).toMatchObject({
+      witness: constraints.buildWitness(item.slotValues),
+      ballot: parts.map((part) => base64.encode(part)),
+      remainder: base64.encode(group.encodeScalars(remainder)),
+      commitments: base64.encode(commitments),
+      sharesSha256: base64.encode(sha256(group.encodeScalars(shares.flat()))),
+    });
+  });
+
+  test("invalid answers are refused", () => {
+    for (const answers of vector.invalidAnswers) {
+      expect(() => encodeAnswers(questions, answers)).toThrow(RangeError);
+    }
+  });
 });
 
 test.for(vectors.receipts)("receipt: $name", async ({ file, isValid }) => {
@@ -104,8 +125,8 @@ test.for(vectors.device.cases)(
     const state = base64.decode(getItem(vectors.device.states, stateIndex));
     vi.spyOn(Date, "now").mockReturnValue(1000 * timeS);
     const device = new Device(manifest, credential, election);
-    await device.load(state);
-    if (choice !== null) await device.cast(choice);
+    device.load(state);
+    if (choice !== null) await device.cast([[choice]]);
     else if (device.isCasting) device.resume();
     for (const frame of frames.slice(0, -1)) await device.handleFrame(base64.decode(frame));
     device.gatewayName = "the server of the last frame";
@@ -123,7 +144,7 @@ test.for(vectors.device.cases)(
       nextFrameMs: step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS,
       stage: device.stage,
       isPersisted: step.state !== undefined,
-      exposureCount: (await loadDeviceState(step.state ?? state, manifest.digest, credential))
+      exposureCount: loadDeviceState(step.state ?? state, manifest.digest, credential)
         .exposure_count,
       refusal: device.status?.refusal ?? null,
       closesAtS: step.result || step.isFinalStatus ? null : (device.status?.closesAtS ?? null),

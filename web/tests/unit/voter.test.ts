@@ -397,12 +397,12 @@ test.for([-60_000, 600_000])(
       new Device(manifest, credential, election),
       new Device(manifest, credential, election),
     ];
-    await device.load(null);
+    device.load(null);
     const { state } = await device.cast([[1]]);
     vi.advanceTimersByTime(120_000);
     vi.setSystemTime(Date.now() + stepMs);
     const step = await device.handleFrame(encode(["waiting", 1000, false, "lobby", 1000]));
-    await reloadedDevice.load(step.state ?? state ?? null);
+    reloadedDevice.load(step.state ?? state ?? null);
     expect(reloadedDevice.getCastDurationMs()).toBe(120_000);
   },
 );
