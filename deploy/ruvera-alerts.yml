@@ -26,6 +26,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: No server reports a quorum, so no ballot can be saved.
+      - alert: RuveraRollback
+        expr: max(ruvera_condition{code="rollback"})
+        labels: { severity: critical }
+        annotations:
+          summary: The servers have lost committed entries, and wait for `ruvera recover`.
       - alert: RuveraBlocked
         expr: count by (code) (ruvera_condition{code=~"key_generation|awaiting_officer|closing|decryption"})
         for: 5m

@@ -288,7 +288,7 @@ def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_
 
 
 class AcceptingMachine:
-    def append(self, payload, known_verdict=None, is_vouched=False):
+    def append(self, payload, known_verdict=None, is_vouched=False, get_root=None):
         return known_verdict or b"accepted"
 
     def truncate(self, size):

@@ -91,15 +91,20 @@ def test_late_first_start_of_all_servers_restricts_no_later_start():
     cluster.wait_until_converged(timeout_s=20)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K9: no server can detect snapshots of all machines"
-)
-def test_snapshots_of_both_directories_carry_no_cold_start():
-    cluster, backup = stop_cluster_after_backup()
+def test_snapshots_of_both_directories_start_a_log_that_an_earlier_checkpoint_contradicts():
+    """No server can detect this. tests/simulation/test_rollbacks.py reports the checkpoint."""
+    cluster = start_cluster(5)
+    backup = Backup(cluster)
+    cluster.commit_payloads(3)
+    checkpoint = cluster.get_replica(cluster.find_leader()).checkpoint
+    cluster.crash_servers(cluster.indexes)
     backup.restore_servers(cluster.indexes, with_keys=True)
     del cluster.committed[backup.size :]
     cluster.start_servers(cluster.indexes)
-    assert_no_start(cluster, "cold start")
+    cluster.wait_until_converged()
+    for log in (cluster.get_context(index).log for index in cluster.indexes):
+        assert not log.has_prefix(checkpoint.size, checkpoint.root)
+        assert log.checkpoint.recovery_digest == checkpoint.recovery_digest
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -63,14 +63,17 @@ class TrustMonitor(LedgerMonitor):
                 raise ViolationError("verdicts", description)
 
         def check_append(
-            payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+            payload: bytes,
+            known_verdict: bytes | None = None,
+            is_vouched: bool = False,
+            get_root=None,
         ) -> bytes:
             index = context.machine.size
             # The entries under a restored snapshot were never appended.
             for restored_index in range(len(log_digests) - 1, index):
                 [pair] = context.replica.read_entries(restored_index, 1)
                 extend_log(restored_index, pair, is_computed=False)
-            verdict = append_payload(payload, known_verdict, is_vouched)
+            verdict = append_payload(payload, known_verdict, is_vouched, get_root)
             extend_log(index, (payload, verdict), is_computed=known_verdict is None)
             return verdict
 

@@ -138,8 +138,14 @@ def sign_checkpoint(
     signers: Sequence[int] | None = None,
     recovery_digest: bytes = b"",
 ) -> Checkpoint:
-    manifest = election.manifest
     checkpoint = Checkpoint(term, size, root, b"", QuorumKind.MEMBERS, size, root, recovery_digest)
+    return sign_statement(election, checkpoint, signers)
+
+
+def sign_statement(
+    election: TestElection, checkpoint: Checkpoint, signers: Sequence[int] | None = None
+) -> Checkpoint:
+    manifest = election.manifest
     digest = compute_checkpoint_digest(manifest.digest, checkpoint)
     signers = signers or range(count_required_signers(manifest, checkpoint.kind))
     signatures = pack_signatures(sign_as_servers(election, digest, signers))
@@ -176,7 +182,7 @@ class LedgerBuilder:
         )
 
     def append_payload(self, payload: bytes) -> Verdict:
-        verdict = self.machine.append(payload)
+        verdict = self.machine.append(payload, get_root=self.tree.get_root)
         self.log.append((payload, verdict))
         self.tree.append(hash_ledger_leaf(payload, verdict))
         self.machine.commit(len(self.log))

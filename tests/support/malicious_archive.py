@@ -54,7 +54,9 @@ class Branch:
         machine = ElectionMachine(manifest)
         for pair in self.pairs:
             machine.append(*pair)
-        self.append_pairs((payload, machine.append(payload)) for payload in payloads)
+        self.append_pairs(
+            (payload, machine.append(payload, get_root=self.tree.get_root)) for payload in payloads
+        )
 
     def list_nonces(self, manifest: Manifest) -> list[bytes]:
         """Return the latest nonce of each server."""

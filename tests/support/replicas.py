@@ -81,7 +81,11 @@ class Server:
         return not payload.startswith(INADMISSIBLE_PREFIX)
 
     def append(
-        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        self,
+        payload: bytes,
+        known_verdict: bytes | None = None,
+        is_vouched: bool = False,
+        get_root=None,
     ) -> bytes:
         assert self.is_admissible(payload) or not is_vouched or self.index in self.cluster.attacks
         verdict = b"duplicate" if payload in self.accepted else b"accepted"

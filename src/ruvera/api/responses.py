@@ -5,6 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from ruvera.election.amendments import Amended
+from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.result import ElectionResult
 
 # A certificate may serve several elections, so each response has the hexadecimal manifest digest.
@@ -12,6 +13,15 @@ MANIFEST_HEADER = "Ruvera-Manifest"
 DEFAULT_PAGE_LIMIT = 100
 MAX_PAGE_LIMIT = 1000
 MIN_REFRESH_INTERVAL_S = 5.0
+CHECKPOINT_REPORT_PATH = "/v1/checkpoints"
+# The JSON of a checkpoint with the signatures of 1,000 servers.
+MAX_CHECKPOINT_BYTES = 88 * 2**10
+ROLLBACK_CODE = "rollback"
+ROLLBACK_MESSAGE = (
+    "the servers have lost committed entries, which may include receipted ballots. Voting and the "
+    "close wait for a recovery: stop all servers, put back the newest data directories that exist, "
+    "run `ruvera recover` on each, and start them"
+)
 # The conditions under which browsers reject a server.
 CERTIFICATE_BLOCKER_CODES = (
     "certificate_expired",
@@ -106,6 +116,7 @@ class StatusResponse(Struct, frozen=True):
     quorum: int | None = None
     election_time_s: UnixSeconds | None = None
     is_officer_waived: bool = False
+    rollback_count: int | None = None
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""
@@ -141,6 +152,13 @@ class ResultResponse(ElectionResult, frozen=True):
 
     grace_ended_at_s: UnixSeconds | None = None
     grace_ballot_count: int = 0
+    rollback_count: int = 0
+
+
+class CheckpointResponse(Struct, frozen=True):
+    """POST /v1/checkpoints."""
+
+    status: CheckpointStatus
 
 
 class LedgerEntry(Struct, frozen=True):

@@ -42,13 +42,22 @@ class CertifiedRecovery(msgspec.Struct, frozen=True):
     server_names: list[str]
 
 
+class CertifiedRollback(msgspec.Struct, frozen=True):
+    """A report of a commit of `checkpoint_size` entries that the servers had lost."""
+
+    ledger_index: int
+    checkpoint_size: int
+    is_recovered: bool
+
+
 class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """What a verified record establishes. Times are Unix seconds; digests are hexadecimal.
 
     `grace_ended_at_s` is None for a ledger of version 1, which records no grace and no outage.
     `questions` are the manifest's, with their rules. `ledger_size` and `ledger_root` end at the
     entry that completes the decryption, since the ledger grows until the servers stop.
-    `is_officer_waived` means that voting never resumed after a recovery.
+    `is_officer_waived` means that voting never resumed after a recovery. `rollbacks` alone
+    covers the entries after `ledger_size` too, since a rollback may be noticed only then.
     """
 
     version: int = CERTIFICATE_VERSION
@@ -68,6 +77,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     amendments: list[CertifiedAmendment]
     outages: list[CertifiedOutage]
     recoveries: list[CertifiedRecovery]
+    rollbacks: list[CertifiedRollback]
     is_officer_waived: bool
     server_count: int
     malicious_server_count: int
@@ -110,6 +120,12 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])
             for index, servers, _ in state.recoveries
             if index < ledger_size
+        ],
+        rollbacks=[
+            CertifiedRollback(
+                index, size, any(item.ledger_index > index for item in state.recoveries)
+            )
+            for index, size in state.rollbacks
         ],
         is_officer_waived=state.is_officer_waived,
         server_count=manifest.server_count,

@@ -84,7 +84,7 @@ class LedgerReplay:
             raise VerificationError(f"ledger entry {line.index} was changed: {error}") from error
         entry = try_decode_entry(payload)
         self._check_index(line.index, entry)
-        verdict = judge_entry(self.state, entry)
+        verdict = judge_entry(self.state, entry, get_root=self.tree.get_root)
         leaf_hash = hash_ledger_leaf(payload, recorded_verdict)
         faults = []
         if leaf_hash.hex() != line.leaf_hash:
@@ -142,6 +142,10 @@ class LedgerReplay:
             raise VerificationError(
                 f"{LEDGER_FILE} does not have the root in {CHECKPOINT_FILE}: an entry and its "
                 "leaf_hash were replaced with others that also obey the rules"
+            )
+        if checkpoint.recovery_digest != self.state.recovery_digest:
+            raise VerificationError(
+                f"the recovery_digest in {CHECKPOINT_FILE} is not that of {LEDGER_FILE}"
             )
 
     def _describe_missing_entry(self) -> str:

@@ -18,6 +18,7 @@ from ruvera.admin.member_columns import NameColumns
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
+from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -185,6 +186,8 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         click.echo("No recovery awaits the officer.")
         return
     session = _create_session(manifest, officer_key_path)
+    if detect_rollback(manifest):
+        raise RuveraError("voting can resume only after the operators' recovery")
     with session.open_step():
         recovery_digest = session.recovery.digest
     if recovery_digest is None:
@@ -256,6 +259,8 @@ def _validate_email(email: str) -> None:
 def _create_session(manifest: Manifest, key_path: Path | None) -> AmendmentSession:
     key = load_officer_key(key_path or get_default_key_path(get_election_directory()), manifest)
     history, observer = _open_history(manifest), _PrintingObserver(manifest)
+    # Last, so that no extension waits for it, and the stored checkpoint covers the amendments.
+    click.get_current_context().call_on_close(lambda: detect_rollback(manifest))
     return AmendmentSession(manifest, key, history, MEMBER_TIMEOUT_S, observer)
 
 

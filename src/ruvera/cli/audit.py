@@ -23,7 +23,7 @@ from ruvera.page.translation import load_english
 from ruvera.text.count_format import format_count
 
 # Click uses 1 for an error and 2 for wrong usage.
-LOST_EVIDENCE_EXIT_CODE = 3
+DEFECT_EXIT_CODE = 3
 _PROGRESS_INTERVAL_S = 2.0
 # The pages print the fingerprint in groups that are separated by spaces.
 _FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
@@ -60,7 +60,8 @@ def verify_election(
     """Verify an election record offline.
 
     RECORD is a directory from `ruvera export`, or the ZIP archive from the status page. The exit
-    status is 0 for a valid record, and 3 if its only defect is lost evidence.
+    status is 0 for a valid record, and 3 if its only defects are lost evidence, or a rollback that
+    no recovery followed.
     """
     try:
         report = verify_record(
@@ -82,8 +83,9 @@ def verify_election(
     print_report(report, is_expected=fingerprint is not None)
     for path in receipt_paths:
         print_line(f"Receipt {path} is counted.")
-    if report.certificate.unverified_subtotals:
-        click.get_current_context().exit(LOST_EVIDENCE_EXIT_CODE)
+    is_recovered = all(item.is_recovered for item in report.certificate.rollbacks)
+    if report.certificate.unverified_subtotals or not is_recovered:
+        click.get_current_context().exit(DEFECT_EXIT_CODE)
 
 
 def print_report(report: VerificationReport, *, is_expected: bool) -> None:
@@ -96,11 +98,11 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
         click.echo(f"  {label}: {fingerprint}")
     click.echo()
     print_question_results(report.certificate.questions, report.result)
-    warning = text.describe_unverified_ballots()
-    if warning:
+    warnings = text.list_warnings()
+    for warning in warnings:
         click.echo(warning)
     click.echo(
-        f"{'No other defect was found' if warning else 'The record is valid'}: "
+        f"{'No other defect was found' if warnings else 'The record is valid'}: "
         f"{report.result.ballot_count:,} ballots in "
         f"{format_count(report.subtotal_count, 'subtotal')}, "
         f"{report.certificate.ledger_size:,} ledger entries."

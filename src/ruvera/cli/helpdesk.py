@@ -9,6 +9,7 @@ from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
 from ruvera.admin.new_member import list_unknown_additions
+from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
@@ -39,7 +40,7 @@ def look_up_member(
     if not rows:
         codes.check_parts()
         raise InputError(f"no member in {codes.path} matches {query!r}")
-    failure, source = None, open_ledger_source(manifest, record_path)
+    failure, source = None, _open_checked_source(manifest, record_path)
     try:
         log = source.get_amendments()
         list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
@@ -62,6 +63,12 @@ def look_up_member(
         click.echo(f"More than {len(rows)} members match; add words to the query.")
     if failure is not None:
         raise failure
+
+
+def _open_checked_source(manifest: Manifest, record_path: Path | None) -> LedgerSource:
+    if record_path is None:
+        detect_rollback(manifest)
+    return open_ledger_source(manifest, record_path)
 
 
 def _describe_vote(source: LedgerSource, voter_index: int | None, status: CodeStatus) -> str:
@@ -88,7 +95,7 @@ def export_non_voters(
 ) -> None:
     """Write the members who can vote and have not, for a reminder."""
     check_private_path(output_path, get_election_directory())
-    source = open_ledger_source(manifest, record_path)
+    source = _open_checked_source(manifest, record_path)
     log = source.get_amendments()
     flags = source.get_voted_flags(log.index_count)
     interrupt_on_termination()

@@ -1,5 +1,6 @@
 """`ruvera receipt`: fetch, save and check receipts."""
 
+import asyncio
 import os
 import time
 from dataclasses import dataclass
@@ -19,7 +20,9 @@ from ruvera.cli.client_support import (
 )
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.client.api import ApiError, UnreachableError
+from ruvera.client.rollback import commit_report
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
+from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
@@ -28,6 +31,13 @@ from ruvera.election.roll import ROLL_FILE, Roll, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
 
 _UNKNOWN_CODE_MESSAGE = "this voting code is not on the roll of this election"
+_DROP_CAUSES = {
+    CheckpointStatus.REPORTED: "since the servers were rolled back. That is now reported, and "
+    "voting pauses until their operators have acted",
+    CheckpointStatus.CONTRADICTING: "since the servers were rolled back. They have yet to record "
+    "that, so repeat this command and tell the election officer",
+    None: "and too few servers answered a report of that. Repeat this command",
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -184,6 +194,14 @@ def check_receipt_is_counted(
     if counted is None:
         time.sleep(BARRIER_INTERVAL_S)  # A server's denial may be that old.
         counted = fetch_counted_receipt()
+    cause = "which a recovery has dropped"
+    if source_name == "ledger" and (
+        counted is None
+        or counted.entry.index != receipt.entry.index
+        or counted.entry.payload != receipt.entry.payload
+    ):
+        status = asyncio.run(commit_report(manifest, receipt.entry.checkpoint))
+        cause = _DROP_CAUSES.get(status, cause)
     if counted is None or summarize_receipt(manifest, counted).commitment != summary.commitment:
         advice = "Vote again while voting is open"
         if counted is not None:
@@ -192,7 +210,7 @@ def check_receipt_is_counted(
             advice = "The count is final; report this to the election officer"
         raise VerificationError(
             f"this ballot is not in the count: the receipt is valid, but the {source_name} lacks "
-            f"its ledger entry {summary.ledger_index}, which a recovery has dropped. {advice}"
+            f"its ledger entry {summary.ledger_index}, {cause}. {advice}"
         )
 
 

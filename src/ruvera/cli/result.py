@@ -7,6 +7,7 @@ import click
 
 from ruvera.api.responses import ResultResponse
 from ruvera.cli.api_query import server_option
+from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
     format_time,
     json_option,
@@ -32,9 +33,17 @@ def show_result(
     """Print the result of a closed election."""
     if all_servers and server_index is not None:
         raise click.UsageError("--all-servers and --server are mutually exclusive")
+    if server_index is None:
+        detect_rollback(manifest)
     result = asyncio.run(
         _compare_results(manifest) if all_servers else _fetch_result(manifest, server_index)
     )
+    if result.rollback_count:
+        print_line(
+            "Warning: the servers were rolled back, so receipted ballots may be missing from this "
+            "result. The certificate lists each report.",
+            err=True,
+        )
     if use_json:
         print_json(result)
         return

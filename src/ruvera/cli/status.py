@@ -7,8 +7,9 @@ from random import SystemRandom
 
 import click
 
-from ruvera.api.responses import CERTIFICATE_BLOCKER_CODES, StatusResponse
+from ruvera.api.responses import CERTIFICATE_BLOCKER_CODES, ROLLBACK_CODE, StatusResponse
 from ruvera.cli.api_query import query_api, server_option
+from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
     format_time,
     json_option,
@@ -46,13 +47,16 @@ def show_status(manifest: Manifest, server_index: int | None, use_json: bool) ->
     status = query_api(manifest, server_index, ApiClient.get_status)
     if server_index is None and not status.has_quorum:
         status = asyncio.run(_find_quorum_status(manifest, status))
+    is_rolled_back = server_index is None and status.has_quorum and detect_rollback(manifest)
+    if is_rolled_back:
+        status = query_api(manifest, server_index, ApiClient.get_status)
     if use_json:
         print_json(status)
     else:
         _print_election(manifest, status)
         _print_servers(manifest, status)
         _print_conditions(status)
-    if _list_blockers(status):
+    if is_rolled_back or _list_blockers(status):
         raise click.exceptions.Exit(BLOCKED_EXIT_STATUS)
 
 
@@ -86,6 +90,8 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         print_line(f"Amended:  {', '.join(counts)}")
     if status.recovery_count:
         print_line(f"Recovery: {status.recovery_count} in the ledger")
+    if status.rollback_count:
+        print_line(f"Rollback: {status.rollback_count} reported; receipted ballots may be missing")
     if status.good_key_share_count is not None:
         print_line(
             f"Key:      {status.good_key_share_count} of {status.server_count} shares are known "
@@ -139,6 +145,8 @@ def _describe_phase(status: StatusResponse) -> str:
         return _PHASE_DESCRIPTIONS[status.phase]
     if status.period == "before_opening":
         return "not open; the election key is ready"
+    if any(blocker.code == ROLLBACK_CODE for blocker in status.blocker_details):
+        return "interrupted by a rollback; no ballot can be saved"
     if _is_awaiting_officer(status):
         return "interrupted by a recovery; no ballot can be saved"
     if status.period == "closed":

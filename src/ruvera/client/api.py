@@ -329,11 +329,13 @@ class ApiClient:
         body_type: type[T],
         check_body: Callable[[T], None],
         find_agreed_value: Callable[[list[T]], V | None],
+        request_body: object = None,
     ) -> V:
         """Query one more server until `find_agreed_value` returns a value for the bodies so far.
 
-        `check_body` raises VerificationError to exclude a body.
+        `check_body` raises VerificationError to exclude a body. A `request_body` makes it a POST.
         """
+        encoded_body = None if request_body is None else msgspec.json.encode(request_body)
 
         def parse_body(data: bytes) -> T:
             body = _decode_json(data, body_type)
@@ -343,7 +345,7 @@ class ApiClient:
         async def fetch_body(server: ServerInfo) -> T:
             """A hedged request continues, so that slow read barriers do not run in sequence."""
             if server.name not in tasks:
-                request = self._request_value(_Request(path), parse_body, server)
+                request = self._request_value(_Request(path, encoded_body), parse_body, server)
                 tasks[server.name] = asyncio.ensure_future(request)
             await asyncio.wait([tasks[server.name]])
             return tasks.pop(server.name).result()

@@ -54,11 +54,16 @@ class StateMachine(Protocol):
         """Check the signatures in `payload` whose validity no other entry can change."""
 
     def append(
-        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        self,
+        payload: bytes,
+        known_verdict: bytes | None = None,
+        is_vouched: bool = False,
+        get_root: Callable[[int], bytes] | None = None,
     ) -> bytes:
         """Apply `payload` speculatively and return its verdict, computing it unless known.
 
-        If `is_vouched`, an honest server has found `payload` admissible.
+        If `is_vouched`, an honest server has found `payload` admissible. `get_root(size)` returns
+        the Merkle root of any number of the earlier entries.
         """
 
     def truncate(self, size: int) -> None:
@@ -209,14 +214,23 @@ class Log:
         """
         if not records:
             return
-        first_index, term, judged_records = self.size, self.get_last_term(self.size), []
+        first_index, term = self.size, self.get_last_term(self.size)
+        judged_records: list[LogRecord] = []
+
+        def index_judged_records() -> None:
+            self._index_records(judged_records[self.size - first_index :])
+
+        def get_root(size: int) -> bytes:
+            index_judged_records()
+            return self.get_root(size)
+
         for record in records:
             if (started_term := read_started_term(record.payload)) > term:
                 term = started_term
             known_verdict = record.verdict or None
-            verdict = self._machine.append(record.payload, known_verdict, is_vouched)
+            verdict = self._machine.append(record.payload, known_verdict, is_vouched, get_root)
             judged_records.append(LogRecord(term, record.payload, known_verdict or verdict))
-        self._index_records(judged_records)
+        index_judged_records()
         self._cache.extend(judged_records)
         self._unsynced_count += len(records)
         on_durable = partial(self._evict_records, len(records))

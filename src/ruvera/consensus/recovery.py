@@ -32,7 +32,7 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
     machine.truncate(log.committed_size)
     records = log.read_records(log.committed_size, log.size)
     for index, record in enumerate(records, log.committed_size):
-        if machine.append(record.payload) != record.verdict:
+        if machine.append(record.payload, None, False, log.get_root) != record.verdict:
             raise CorruptLedgerError(f"the verdict of entry {index} violates the rules")
     return LogSummary(log.get_last_term(log.size), log.size, log.committed_size)
 

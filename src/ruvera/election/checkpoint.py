@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Container, Iterable, Sequence
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 from functools import lru_cache
 
 from ruvera.crypto.hashing import hash_fields
@@ -48,6 +48,20 @@ class Checkpoint(Record, frozen=True, array_like=False, omit_defaults=True):
     next_size: Index = 0
     next_root: bytes = b""
     recovery_digest: bytes = b""
+
+
+class CheckpointStatus(StrEnum):
+    """How a checkpoint relates to a ledger. Only an INCLUDED one commits a prefix of it."""
+
+    INCLUDED = "included"
+    RETIRED = "retired"  # A recovery may have dropped it.
+    REPORTED = "reported"  # The ledger has a report with its recovery digest.
+    CONTRADICTING = "contradicting"
+
+    @property
+    def is_rollback(self) -> bool:
+        """Whether the ledger has lost commits, and no recovery has followed."""
+        return self in (CheckpointStatus.REPORTED, CheckpointStatus.CONTRADICTING)
 
 
 class ProvenEntry(Record, frozen=True, array_like=False):

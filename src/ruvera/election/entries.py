@@ -8,7 +8,12 @@ import msgspec
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing
 from ruvera.election.amendments import Amended, VotingResumed
-from ruvera.election.checkpoint import ServerSignature, verify_server_signature
+from ruvera.election.checkpoint import (
+    Checkpoint,
+    QuorumKind,
+    ServerSignature,
+    verify_server_signature,
+)
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -47,6 +52,23 @@ class Recovered(Record, frozen=True, tag="recovered"):
     index: Index
     statements: Statements
     nonce: bytes
+
+
+class RollbackReported(Record, frozen=True, tag="rollback_reported"):
+    """The fields of a Checkpoint that contradicts this ledger, which has thus lost commits."""
+
+    term: Term
+    size: Index
+    root: Bytes32
+    signatures: bytes
+    kind: QuorumKind
+    next_size: Index
+    next_root: bytes
+    recovery_digest: bytes
+
+    def get_checkpoint(self) -> Checkpoint:
+        """Return the reported checkpoint."""
+        return Checkpoint(*msgspec.structs.astuple(self))
 
 
 class KeyDealt(Record, frozen=True, tag="key_dealt"):
@@ -217,6 +239,7 @@ class DecryptionShared(Record, frozen=True, tag="decryption_shared"):
 ConsensusEntry = TermStarted | Rejoined | Recovered
 Entry = (
     ConsensusEntry
+    | RollbackReported
     | KeyDealt
     | DealerAccused
     | KeyShareConfirmed
@@ -264,6 +287,9 @@ class Rejection(StrEnum):
     TOO_MANY_CLUSTERS = "too_many_clusters"
     WRONG_PREFIX = "wrong_prefix"
     AWAITING_OFFICER = "awaiting_officer"
+    AWAITING_RECOVERY = "awaiting_recovery"
+    NO_CONTRADICTION = "no_contradiction"
+    RETIRED = "retired"
 
 
 class Verdict(Record, frozen=True):

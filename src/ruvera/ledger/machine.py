@@ -16,6 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.snapshot import SnapshotCodec
@@ -80,13 +81,18 @@ class ElectionMachine:
         return True
 
     def append(
-        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        self,
+        payload: bytes,
+        known_verdict: bytes | None = None,
+        is_vouched: bool = False,
+        get_root: RootSource | None = None,
     ) -> bytes:
         """Append `payload`, which may be arbitrary bytes, and return its encoded verdict.
 
         `known_verdict` skips the rules. Pass only a verdict that this server computed after the
         same prefix, or one that a certificate of that prefix covers. `is_vouched` states that an
-        honest server found `payload` admissible, and never changes the verdict.
+        honest server found `payload` admissible, and never changes the verdict. The rules of a
+        RollbackReported need `get_root`, which covers all earlier entries.
         """
         if known_verdict is not None and self._speculative is None:
             self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
@@ -94,7 +100,7 @@ class ElectionMachine:
         state = self._get_speculative_state()
         entry = try_decode_entry(payload)
         if known_verdict is None:
-            verdict = judge_entry(state, entry, is_vouched)
+            verdict = judge_entry(state, entry, is_vouched, get_root)
         else:
             verdict = _decode_known_verdict(known_verdict)
         state.apply_entry(entry, verdict)

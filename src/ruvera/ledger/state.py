@@ -34,6 +34,7 @@ from ruvera.election.entries import (
     KeyShareConfirmed,
     OfficerWaived,
     Recovered,
+    RollbackReported,
     SubtotalCommitted,
     TermStarted,
     Verdict,
@@ -119,6 +120,13 @@ class Recovery(NamedTuple):
     recovery_digest: bytes
 
 
+class Rollback(NamedTuple):
+    """An accepted RollbackReported entry, and the size of its checkpoint."""
+
+    ledger_index: int
+    checkpoint_size: int
+
+
 class ElectionState:
     """A deterministic function of the manifest and the entries. Only `apply_entry` modifies it.
 
@@ -141,6 +149,11 @@ class ElectionState:
         self.is_officer_waived = False
         # Covers every recovery, so that a replayed one cannot restore an earlier value.
         self.recovery_digest = b""
+        self.rollbacks: list[Rollback] = []
+        # The recovery digests of the checkpoints that were reported since the last recovery.
+        self.reported_digests: list[bytes] = []
+        # A checkpoint with one of these digests proves no more than a Recovered entry admits.
+        self.retired_digests: set[bytes] = set()
 
         self.dealings: dict[int, Dealing] = {}
         self.disqualified_dealers: set[int] = set()
@@ -203,9 +216,19 @@ class ElectionState:
         return self._failure_scores.suspended_servers
 
     @property
+    def is_awaiting_recovery(self) -> bool:
+        """Whether a rollback has been reported since the last recovery."""
+        return bool(self.reported_digests)
+
+    @property
+    def is_voting_paused(self) -> bool:
+        """Whether no cluster may open, since the ledger may have lost amendments."""
+        return self.is_awaiting_recovery or self.unconfirmed_recovery is not None
+
+    @property
     def is_grace_blocked(self) -> bool:
-        """Whether the grace can neither start nor end until the officer confirms a recovery."""
-        return self.unconfirmed_recovery is not None and not self.is_officer_waived
+        """Whether the grace and the close wait for a recovery, or for the officer after one."""
+        return self.is_awaiting_recovery or (self.is_voting_paused and not self.is_officer_waived)
 
     @property
     def is_total_final(self) -> bool:
@@ -352,6 +375,9 @@ class ElectionState:
                 self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
                 self.term = max(self.term, entry.term)
+            case RollbackReported():
+                self.rollbacks.append(Rollback(self.size, entry.size))
+                self.reported_digests.append(entry.recovery_digest)
             case Recovered():
                 self._record_recovery(entry)
             case VotingResumed():
@@ -378,7 +404,10 @@ class ElectionState:
     def _record_recovery(self, entry: Recovered) -> None:
         signers = sorted(item.server_index for item in entry.statements)
         fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
-        self.recovery_digest = hash_fields("recoveries", *fields)
+        self.retired_digests.update([self.recovery_digest, *self.reported_digests])
+        # So a replayed entry cannot yield a digest that it retires, nor fit an old VotingResumed.
+        self.recovery_digest = hash_fields("recoveries", *fields, *self.reported_digests)
+        self.reported_digests = []
         self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
         for cluster_id, cluster in self.open_clusters.items():
             # The recovery may have dropped its proof.

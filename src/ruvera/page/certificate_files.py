@@ -63,7 +63,6 @@ def _render_page(text: CertificateText, navigation: str) -> str:
                 f"<h2>{prefix}{escape(text.translate('site.question'))}</h2>\n"
                 f'<p class="full-question" dir="auto">{escape(full_text)}</p>'
             )
-    warning = text.describe_unverified_ballots()
     fingerprints = [(label, [value]) for label, value in text.describe_fingerprints()]
     plain_fields = {name: text.translate(key) for name, key in _LABEL_KEYS.items()} | {
         "language": text.translation.language,
@@ -80,7 +79,9 @@ def _render_page(text: CertificateText, navigation: str) -> str:
     return Template(template).substitute(
         {name: escape(value) for name, value in plain_fields.items()},
         navigation=navigation,
-        warning=f'<p class="warning">{escape(warning)}</p>' if warning else "",
+        warning="\n".join(
+            f'<p class="warning">{escape(item)}</p>' for item in text.list_warnings()
+        ),
         questions="\n".join(
             _render_question(text, *item)
             for item in zip(headings, certificate.questions, result.questions, strict=True)

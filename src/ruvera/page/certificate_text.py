@@ -57,7 +57,7 @@ class CertificateText:
         """Return `messages` as consecutive sentences."""
         return " ".join(self.translate(key, **values) for key, values in messages)
 
-    def describe_unverified_ballots(self) -> str | None:
+    def _describe_unverified_ballots(self) -> str | None:
         """Return the warning about subtotals without evidence, if there are any."""
         subtotals = self.certificate.unverified_subtotals
         if not subtotals:
@@ -69,6 +69,14 @@ class CertificateText:
             count=sum(item.ballot_count for item in subtotals),
             entries=", ".join(indexes[:_MAX_LISTED_SUBTOTALS] + ellipsis),
         )
+
+    def list_warnings(self) -> list[str]:
+        """Return the warnings about subtotals without evidence, and about each rollback."""
+        rollbacks = [
+            self.translate("certificate.rollback", entry=str(item.ledger_index))
+            for item in self.certificate.rollbacks
+        ]
+        return [*filter(None, [self._describe_unverified_ballots()]), *rollbacks]
 
     def describe_conduct(self) -> list[tuple[str, list[str]]]:
         """Return the labelled lines on the electorate, the times and the incidents."""

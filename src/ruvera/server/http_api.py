@@ -14,6 +14,7 @@ from ruvera.api.responses import (
     CERTIFICATE_BLOCKER_CODES,
     DEFAULT_PAGE_LIMIT,
     MAX_PAGE_LIMIT,
+    ROLLBACK_CODE,
     ResultResponse,
     RollMembership,
 )
@@ -29,6 +30,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
+from ruvera.server.checkpoint_api import CheckpointHandlers
 from ruvera.server.downloads import (
     Download,
     EvidenceReader,
@@ -87,6 +89,9 @@ def create_application(
         ]
     )
     application.add_routes(OfficerHandlers(node.context, reader).list_routes())
+    application.add_routes(
+        CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
+    )
     return application
 
 
@@ -120,7 +125,7 @@ class _Handlers:
                 503, "no_quorum", "this server has no contact with a quorum"
             )
         for blocker in self._status_builder.build_status().blocker_details:
-            if blocker.code in CERTIFICATE_BLOCKER_CODES:
+            if blocker.code in (ROLLBACK_CODE, *CERTIFICATE_BLOCKER_CODES):
                 raise ApiError(503, blocker.code, blocker.message)
         # Operators wait for this endpoint before they replace the next disk.
         if not self._node.evidence_repair.is_restored:
@@ -204,6 +209,7 @@ class _Handlers:
             **msgspec.structs.asdict(result),
             grace_ended_at_s=state.grace_ended_at_s,
             grace_ballot_count=state.grace_ballot_count,
+            rollback_count=len(state.rollbacks),
         )
         return build_json_response(response)
 

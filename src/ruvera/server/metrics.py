@@ -89,6 +89,7 @@ def _read_status_gauges(status: StatusResponse) -> Iterator[tuple[str, str, floa
     yield "good_key_shares", "Servers that proved their key share.", status.good_key_share_count
     yield "remaining_grace_seconds", "The grace that is left.", status.remaining_grace_s
     yield "recoveries", "Uses of `ruvera recover`.", status.recovery_count
+    yield "rollbacks", "Reported losses of committed entries.", status.rollback_count
     yield "queued_devices", "Casts that wait for admission.", status.queued_device_count
     yield "certificate_expiry_timestamp_seconds", "Of the browser certificate.", expires_at_s
 

@@ -1,10 +1,7 @@
 """The routes that take and list the officer's amendments, and that tell who has voted."""
 
-import asyncio
 from bisect import bisect_left
-from typing import TypeVar
 
-import msgspec
 from aiohttp import web
 
 from ruvera.api.officer_responses import (
@@ -24,13 +21,11 @@ from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.supervisor import report_blocked_amendment
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.fatal import call_or_abort
+from ruvera.server.request_body import read_json_body
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
 from ruvera.server.state_reader import StateReader
 
 MAX_BODY_BYTES = 1024
-BODY_TIMEOUT_S = 5.0
-
-EntryT = TypeVar("EntryT", Amended, VotingResumed)
 
 
 class OfficerHandlers:
@@ -60,7 +55,7 @@ class OfficerHandlers:
         return build_json_response(AmendmentPage(page, len(state.amendments.entries), last_entry))
 
     async def _submit_amendment(self, request: web.Request) -> web.Response:
-        amendment = await _read_entry(request, Amended)
+        amendment = await read_json_body(request, Amended, MAX_BODY_BYTES)
         # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
         try:
             rejection = judge_amendment(self._reader.get_ready_state(), amendment)
@@ -95,7 +90,7 @@ class OfficerHandlers:
         return build_json_response(AwaitedRecovery(digest, recoveries))
 
     async def _submit_resumption(self, request: web.Request) -> web.Response:
-        entry = await _read_entry(request, VotingResumed)
+        entry = await read_json_body(request, VotingResumed, MAX_BODY_BYTES)
         if rejection := judge_entry(await self._reader.fetch_voter_state(), entry).rejection:
             status = 403 if rejection == Rejection.VERIFICATION_FAILED else 409
             raise ApiError(status, rejection, f"the resumption is refused: {rejection}")
@@ -111,15 +106,3 @@ class OfficerHandlers:
 
 def _parse_start(request: web.Request) -> int:
     return parse_integer("start", request.query.get("start", "0"))
-
-
-async def _read_entry(request: web.Request, entry_type: type[EntryT]) -> EntryT:
-    if not 0 < (request.content_length or 0) <= MAX_BODY_BYTES:
-        raise ApiError(400, "bad_request", f"Content-Length must be 1 to {MAX_BODY_BYTES}")
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            return msgspec.json.decode(await request.read(), type=entry_type)
-    except (TimeoutError, ConnectionError) as error:
-        raise ApiError(400, "bad_request", "the request body is incomplete") from error
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise ApiError(400, "bad_request", f"malformed request body: {error}") from error

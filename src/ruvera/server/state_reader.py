@@ -48,7 +48,7 @@ class StateReader:
             if is_current := await results.get():
                 self._current_at_s = max(self._current_at_s, now_s)
         if not is_current:
-            raise self.build_error(503, "no_quorum", "this server's ledger may be out of date")
+            raise self.build_stale_error()
         return context.state
 
     async def confirm_branch(self) -> None:
@@ -58,7 +58,11 @@ class StateReader:
             results: asyncio.Queue[bool] = asyncio.Queue(1)
             call_or_abort(context.replica.confirm_branch, results.put_nowait)
             if not await results.get():
-                raise self.build_error(503, "no_quorum", "this server's ledger may be out of date")
+                raise self.build_stale_error()
+
+    def build_stale_error(self) -> ApiError:
+        """Return the error of a server whose ledger no quorum confirms."""
+        return self.build_error(503, "no_quorum", "this server's ledger may be out of date")
 
     def build_error(self, status: int, code: str, message: str) -> ApiError:
         """Return an error whose `message` is followed by the server's blockers."""

@@ -16,7 +16,8 @@ export class ApiError extends Error {}
 /**
  * Returns the JSON resource at `path`, or null if `server` says that it does not exist.
  *
- * Omit `manifestDigest` only if the server's status shows which election it runs.
+ * Omit `manifestDigest` only if the server's status shows which election it runs. A `body` makes
+ * the request a POST.
  */
 export async function fetchResource<T>(
   server: Server,
@@ -24,8 +25,10 @@ export async function fetchResource<T>(
   schema: z.ZodMiniType<T>,
   signal: AbortSignal,
   manifestDigest?: Uint8Array,
+  body?: string,
 ): Promise<T | null> {
   const response = await fetch(server.url + path, {
+    ...(body !== undefined && { method: "POST", body }),
     signal,
     credentials: "omit",
     cache: "no-store",

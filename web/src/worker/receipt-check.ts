@@ -30,6 +30,9 @@ export async function checkCount(
     .catch(async () => (await queryServers()) ?? sleep(MAX_DENIAL_AGE_MS).then(queryServers))
     .catch(() => undefined);
   if (counted === undefined) return "unchecked";
+  if (!counted || !equalBytes(counted.entry.payload, receipt.entry.payload)) {
+    void lookup.reportReceipt(receipt);
+  }
   if (counted === null) return "dropped";
   const [own, other] = await Promise.all([
     verifyReceipt(manifest, receipt),

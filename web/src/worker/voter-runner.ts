@@ -29,7 +29,7 @@ export class VoterRunner {
   confirmedCastId: string | undefined;
 
   constructor(
-    lookup: Lookup,
+    private readonly lookup: Lookup,
     credential: Credential,
     private readonly showProgress: (view: SessionView) => void,
   ) {
@@ -67,6 +67,12 @@ export class VoterRunner {
     );
   }
 
+  /** The device discards a stored receipt, and that may be the only proof of a rollback. */
+  async #reportStoredReceipt(data: Uint8Array | null): Promise<void> {
+    const receipt = data && decodeDeviceState(data).receipt;
+    if (receipt) await this.lookup.reportReceipt(receipt);
+  }
+
   async #deleteCountedState(): Promise<void> {
     await navigator.locks.request(this.storageKey, () => minimizeState(this.storageKey));
   }
@@ -75,6 +81,7 @@ export class VoterRunner {
     const runLocked = async (signal: AbortSignal) => {
       const store = new StateStore(this.storageKey);
       const data = (await store.claim())?.data ?? null;
+      this.#reportStoredReceipt(data).catch(console.error);
       await this.client.load(store, await this.#history.restoreExposureCount(data));
       return task({
         signal,

@@ -14,7 +14,8 @@ from ruvera.election.entries import (
     Rejection,
     Verdict,
 )
-from ruvera.errors import VerificationError
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import closing, clusters, exposure, keys, recovery
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
@@ -23,17 +24,29 @@ from ruvera.ledger.state import ElectionState, Phase
 _Rules = dict[type[Entry], tuple[Collection[Phase], Callable[[ElectionState, Any], Verdict]]]
 
 
-def judge_entry(state: ElectionState, entry: Entry | None, is_vouched: bool = False) -> Verdict:
+def judge_entry(
+    state: ElectionState,
+    entry: Entry | None,
+    is_vouched: bool = False,
+    get_root: RootSource | None = None,
+) -> Verdict:
     """Return the verdict on `entry` as the next entry of `state`; None is a malformed payload.
 
-    `is_vouched` skips `verify_admissibility`, which the entry must then be known to pass.
+    `is_vouched` skips `verify_admissibility`, which the entry must then be known to pass. Only
+    a RollbackReported needs `get_root`.
     """
     if entry is None:
         return Verdict(Rejection.MALFORMED)
-    phases, judge = _RULES[type(entry)]
-    if state.phase not in phases:
-        return Verdict(Rejection.WRONG_PHASE)
+    if state.is_awaiting_recovery and isinstance(entry, _PAUSED_BY_ROLLBACK):
+        return Verdict(Rejection.AWAITING_RECOVERY)
     try:
+        if isinstance(entry, entries.RollbackReported):
+            if get_root is None:
+                raise InvariantError("the verdict on a RollbackReported needs get_root")
+            return recovery.judge_rollback_reported(state, entry, get_root)
+        phases, judge = _RULES[type(entry)]
+        if state.phase not in phases:
+            return Verdict(Rejection.WRONG_PHASE)
         if not is_vouched:
             verify_admissibility(state.manifest, entry)
         return judge(state, entry)
@@ -49,6 +62,14 @@ def _judge_amended(state: ElectionState, entry: Amended) -> Verdict:
     return Verdict(judge_amendment(state, entry))
 
 
+_PAUSED_BY_ROLLBACK = (
+    entries.ClusterOpened,
+    VotingResumed,
+    entries.OfficerWaived,
+    entries.GraceStarted,
+    entries.GraceEnded,
+    entries.ElectionClosed,
+)
 _ANY_PHASE = tuple(Phase)
 _KEY_GENERATION = (Phase.KEY_GENERATION,)
 _OPEN = (Phase.OPEN,)

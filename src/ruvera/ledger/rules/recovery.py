@@ -1,4 +1,4 @@
-"""The rules of a recovery, and of the officer's confirmation that it lost no amendment.
+"""The rules of a reported rollback, of a recovery, and of the officer's confirmation of that.
 
 The confirmation fits no other recovery, even from the same backups: each signer of a recovery
 checks that the Recovered entry covers the nonce of its own process.
@@ -7,10 +7,27 @@ checks that the Recovered entry covers the nonce of its own process.
 from ruvera.crypto.signing import verify_signature
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentRejection, VotingResumed, compute_resumption_digest
-from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.checkpoint import CheckpointStatus, verify_checkpoint, verify_server_signatures
 from ruvera.election.entries import Rejection, Verdict
+from ruvera.ledger.rollbacks import RootSource, classify_checkpoint
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
+
+_REPORT_REJECTIONS = {
+    CheckpointStatus.INCLUDED: Rejection.NO_CONTRADICTION,
+    CheckpointStatus.RETIRED: Rejection.RETIRED,
+    CheckpointStatus.REPORTED: Rejection.DUPLICATE,
+}
+
+
+def judge_rollback_reported(
+    state: ElectionState, entry: entries.RollbackReported, get_root: RootSource
+) -> Verdict:
+    checkpoint = entry.get_checkpoint()
+    if rejection := _REPORT_REJECTIONS.get(classify_checkpoint(state, checkpoint, get_root)):
+        return Verdict(rejection)
+    verify_checkpoint(state.manifest, checkpoint)
+    return Verdict()
 
 
 def judge_recovered(state: ElectionState, entry: entries.Recovered) -> Verdict:

@@ -112,9 +112,7 @@ class Coordinator:
         context = self._context
         # A roster that is dropped during a leader election would cost its members seconds.
         is_listed = context.runtime.server_index in context.replica.live_servers
-        may_open = (
-            is_listed and context.replica.is_ready and context.state.unconfirmed_recovery is None
-        )
+        may_open = is_listed and context.replica.is_ready and not context.state.is_voting_paused
         is_stale = context.liveness.detect_backlog() or self._election_clock.has_grace_expired()
         if is_stale or not may_open or len(self.rounds) >= MAX_ROUND_COUNT:
             return

@@ -83,8 +83,8 @@ def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
 
 
 def _verify_amendments_are_complete(context: NodeContext) -> None:
-    """Raise UndecidedError while the officer may restore amendments that a recovery dropped."""
-    if context.state.unconfirmed_recovery is not None:
+    """Raise UndecidedError while the officer may restore amendments that the ledger has lost."""
+    if context.state.is_voting_paused:
         raise UndecidedError
 
 

@@ -34,6 +34,6 @@ class OfficerWaiver:
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         state = self._context.state
-        if state.phase is Phase.OPEN and state.is_grace_blocked:
+        if state.phase is Phase.OPEN and state.is_grace_blocked and not state.is_awaiting_recovery:
             is_endorsed = self.has_consent and self._clock.get_time_until_close_s() <= 0
             yield StatementDraft(OfficerWaived(state.recovery_digest), is_endorsed)

@@ -1,5 +1,6 @@
 """The services that take an election from key generation to the result."""
 
+from ruvera.api.responses import ROLLBACK_MESSAGE
 from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.aborts import AbortConsent
@@ -10,6 +11,7 @@ from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
 from ruvera.node.lifecycle.officer_waiver import OfficerWaiver
 from ruvera.node.lifecycle.outage_monitor import OutageMonitor
+from ruvera.node.lifecycle.rollback_reporter import RollbackReporter
 from ruvera.node.lifecycle.statements import TICK_INTERVAL_S, StatementExchange
 from ruvera.runtime import ConditionalTimer
 
@@ -28,6 +30,7 @@ class Lifecycle:
         self.outage_monitor = OutageMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
+        self.rollback_reporter = RollbackReporter(context)
         self._is_opening_saved = False
 
     def start(self) -> None:
@@ -52,6 +55,8 @@ class Lifecycle:
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""
+        if self._context.state.is_awaiting_recovery:
+            return ROLLBACK_MESSAGE
         if self._context.state.is_grace_blocked and self.officer_waiver.has_consent:
             return (
                 "voting is paused after a recovery, and this server's operator has waived the "
