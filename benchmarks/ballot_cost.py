@@ -16,6 +16,7 @@ import click
 from msgspec.structs import replace
 
 from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.question import Question
 from ruvera.election.roll import Roll
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
@@ -27,16 +28,23 @@ from ruvera.serialization import encode
 from tests.support.clusters import attach_permits, create_receipt, create_welcome
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
+from tests.support.questions import LARGEST, REFERENCE, YES_NO, build_question, generate_answers
 from tests.support.records import commit_subtotal
 
 T = TypeVar("T")
 
 # The first clusters build the window tables, and are not reported.
 WARM_UP_BALLOT_COUNT = 300
+BALLOTS = {
+    "yes-no": YES_NO,
+    "eight-options": (build_question(8),),
+    "reference": REFERENCE,
+    "largest": LARGEST,
+}
 
 
 def create_ledger(
-    server_count: int, option_count: int, roll_size: int, voter_count: int
+    server_count: int, questions: Sequence[Question], roll_size: int, voter_count: int
 ) -> tuple[LedgerBuilder, list[Credential]]:
     """Return an open election and `voter_count` credentials at random indexes of its roll."""
     rng = Random(0)
@@ -48,7 +56,7 @@ def create_ledger(
     roll = Roll.from_public_keys(
         (keys.get(index) or rng.randbytes(32) for index in range(roll_size)), ELECTION_ID
     )
-    election = create_test_election(server_count, 1, option_count)
+    election = create_test_election(server_count, 1, questions=questions)
     manifest = replace(election.manifest, roll_size=roll.size, roll_root=roll.root)
     ledger = LedgerBuilder(dataclasses.replace(election, manifest=manifest, roll=roll))
     ledger.open_election()
@@ -110,18 +118,19 @@ class MeasuredCluster:
         welcome = create_welcome(ledger, credential.voter_index)
         if self._pinned_key is not None:
             welcome = replace(welcome, opening_entry=None)
-        self._deliver_frame(device, welcome)
-        self._measure_call("device", device.cast, ledger.rng.randrange(2))
+        self._deliver_frame(device, welcome, "device before the cast")
+        answers = generate_answers(ledger.manifest.questions, ledger.rng)
+        self._measure_call("device", device.cast, answers)
         hello = self._measure_call("device", device.build_hello, 0)
         self.byte_counts["Hello"] += len(hello)
         return device, frames.decode_device_frame(hello).join
 
     def _deliver_frame(
-        self, device: Device, frame: frames.ServerFrame
+        self, device: Device, frame: frames.ServerFrame, role: str = "device"
     ) -> frames.DeviceFrame | None:
         data, reply = encode(frame), None
         self.byte_counts[type(frame).__name__] += len(data)
-        for reply_data in self._measure_call("device", device.handle_frame, data).frames:
+        for reply_data in self._measure_call(role, device.handle_frame, data).frames:
             reply = frames.decode_device_frame(reply_data)
             self.byte_counts[type(reply).__name__] += len(reply_data)
         return reply
@@ -135,14 +144,14 @@ class MeasuredCluster:
 
 @click.command(help=__doc__)
 @click.option("--servers", "server_count", default=200, show_default=True)
-@click.option("--options", "option_count", default=2, show_default=True)
+@click.option("--ballot", type=click.Choice(list(BALLOTS)), default="yes-no", show_default=True)
 @click.option("--roll-size", default=2_000_000, show_default=True)
 @click.option("--cluster-size", "cluster_sizes", multiple=True, default=[24], show_default=True)
 @click.option("--repeats", "repeat_count", default=9, show_default=True)
 @click.option("--with-key/--without-key", "has_pinned_key", default=True, show_default=True)
 def main(
     server_count: int,
-    option_count: int,
+    ballot: str,
     roll_size: int,
     cluster_sizes: tuple[int, ...],
     repeat_count: int,
@@ -150,7 +159,7 @@ def main(
 ) -> None:
     warm_up_sizes = cluster_sizes[:1] * (WARM_UP_BALLOT_COUNT // cluster_sizes[0])
     sizes = warm_up_sizes + cluster_sizes * repeat_count
-    ledger, credentials = create_ledger(server_count, option_count, roll_size, sum(sizes))
+    ledger, credentials = create_ledger(server_count, BALLOTS[ballot], roll_size, sum(sizes))
     clusters = defaultdict(list)
     for size in sizes:
         clusters[size].append(MeasuredCluster(ledger, has_pinned_key))

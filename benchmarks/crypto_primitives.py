@@ -7,7 +7,7 @@ from random import SystemRandom
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from nacl.bindings import crypto_sign_open
 
-from ruvera.crypto import channel, elgamal, group, merkle, proofs, sharing, signing
+from ruvera.crypto import ballot, channel, commitments, constraints, group, merkle, sharing, signing
 
 CALL_COUNT = 200
 REPEAT_COUNT = 5
@@ -19,27 +19,25 @@ def main() -> None:
     value, blinding = group.generate_scalar(rng), group.generate_scalar(rng)
     key = group.multiply_base(group.generate_scalar(rng))
     digest = rng.randbytes(32)
-    ballot, sealed = [elgamal.commit(key, 1, blinding)], [elgamal.seal(key, value, blinding)]
-    ballot_proof = proofs.prove_ballot(key, digest, ballot, [(1, blinding)], rng)
-    sealed_proof = proofs.prove_sealed(key, digest, sealed, [(value, blinding)], rng)
+    commitment_key = commitments.CommitmentKey(key, 1)
+    parameters = commitment_key, constraints.ConstraintSystem(1), digest
+    sealed_ballot, _ = ballot.PreparedBallot(*parameters, rng).seal_slots([1])
     signing_key, exchange_key = signing.SigningKey(digest), channel.ExchangeKey(digest)
     openssl_key = X25519PrivateKey.from_private_bytes(digest)
     signature = signing_key.sign(digest)
     verifying_key = signing.VerifyingKey(signing_key.public_key)
     for _ in range(2 * group.MAX_USES_WITHOUT_TABLE):  # Build the window tables.
-        proofs.verify_sealed(key, digest, sealed, sealed_proof)
+        ballot.verify_ballot(*parameters, sealed_ballot)
     tree = merkle.MerkleTree([digest] * 2**21)
     path, root = tree.prove_inclusion(5, tree.size), tree.get_root(tree.size)
     operations = {
         "variable-base multiplication": lambda: key * value,
         "constant-time multiplication": lambda: key.multiply_secret(value),
         "commit without tables": lambda: group.VALUE_GENERATOR * value + key * blinding,
-        "commit": lambda: elgamal.commit(key, value, blinding),
-        "prove_ballot": lambda: proofs.prove_ballot(key, digest, ballot, [(1, blinding)], rng),
-        "verify_ballot": lambda: proofs.verify_ballot(key, digest, ballot, ballot_proof),
-        "prove_sealed": lambda: proofs.prove_sealed(key, digest, sealed, [(value, blinding)], rng),
-        "verify_sealed": lambda: proofs.verify_sealed(key, digest, sealed, sealed_proof),
-        "evaluate 17 commitments": lambda: sharing.evaluate_commitments(ballot * 17, 13),
+        "commit": lambda: commitment_key.commit_value(value, blinding),
+        "seal a yes/no ballot": lambda: ballot.PreparedBallot(*parameters, rng).seal_slots([1]),
+        "verify a yes/no ballot": lambda: ballot.verify_ballot(*parameters, sealed_ballot),
+        "evaluate 17 commitments": lambda: sharing.evaluate_commitments([key] * 17, 13),
         "Ed25519 sign": lambda: signing_key.sign(digest),
         "Ed25519 verify": lambda: signing.verify_signature(
             signing_key.public_key, digest, signature

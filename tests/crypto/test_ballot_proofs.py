@@ -21,7 +21,6 @@ from ruvera.crypto.group import (
     Point,
     decode_points,
     decode_scalars,
-    encode_points,
     encode_scalars,
     generate_scalar,
     generate_scalars,

@@ -63,7 +63,9 @@ def test_exactly_a_threshold_of_partial_sums_yields_the_sum(share_count, thresho
         assert interpolate_vectors(dict(items[1:])) != expected
 
 
-@pytest.mark.parametrize("errors", [(1, 0, 0, 0, 0), (0, 0, 0, 1, 0), (0, 0, 0, 0, 1), (1, -1, 0, 0, 0)])
+@pytest.mark.parametrize(
+    "errors", [(1, 0, 0, 0, 0), (0, 0, 0, 1, 0), (0, 0, 0, 0, 1), (1, -1, 0, 0, 0)]
+)
 def test_receiver_detects_an_invalid_share_and_finds_its_dealer(errors):
     dealings = Dealings()
     shares = [row[4] for row in dealings.shares]
@@ -80,7 +82,9 @@ def test_consistent_sharing_of_another_remainder_fails_for_every_receiver():
     polynomial = PreparedPolynomial(KEY, 7, 3, Random(0))
     commitments, shares = polynomial.split_remainder([1, 2, 3, 4, 5], commitment, 7, 3)
     for position, share in enumerate(shares, 1):
-        assert not is_valid_partial_sum(KEY, commitments, position, sum_shares([share], position, 7))
+        assert not is_valid_partial_sum(
+            KEY, commitments, position, sum_shares([share], position, 7)
+        )
 
 
 def test_invalid_partial_sum_neither_displaces_nor_excludes_the_valid_one():

@@ -28,7 +28,7 @@ def run_module(*arguments):
 @pytest.mark.parametrize(
     ("command", "expected"),
     [
-        ("ballot_cost --servers 5 --options 3 --roll-size 400 --repeats 1", "attester"),
+        ("ballot_cost --servers 5 --ballot eight-options --roll-size 400 --repeats 1", "attester"),
         ("close_losses --voters 20 --seed-count 1 --processes 1", "exposure: 0 of 1"),
         ("closing --servers 5", "CPU of a server"),
         ("crypto_primitives", "verify_inclusion"),

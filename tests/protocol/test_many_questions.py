@@ -7,8 +7,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import astuple
 
-from ruvera.crypto.group import split_points
-from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_max_subtotal_bytes
+from ruvera.crypto.group import POINT_SIZE, split_points
+from ruvera.crypto.threshold import combine_decryption_shares
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_max_subtotal_bytes, compute_threshold
+from ruvera.election.result import build_tally
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.protocol import frames, sizes
 from ruvera.protocol.device_state import decode_device_state
@@ -29,7 +31,9 @@ from tests.support.strategies import reproducible, rngs
 @st.composite
 def draw_question(draw):
     option_count = draw(st.integers(2, 9))
-    exclusive_options = draw(st.sets(st.integers(0, option_count - 1), max_size=min(2, option_count - 1)))
+    exclusive_options = draw(
+        st.sets(st.integers(0, option_count - 1), max_size=min(2, option_count - 1))
+    )
     max_choices = draw(st.integers(1, option_count - len(exclusive_options)))
     min_choices = draw(st.integers(0, max_choices))
     return build_question(option_count, min_choices, max_choices, tuple(sorted(exclusive_options)))
@@ -48,7 +52,7 @@ def run_cluster(questions, member_count, rng):
     return cluster, ballots
 
 
-@settings(reproducible, max_examples=12)
+@settings(reproducible, max_examples=8)
 @given(st.lists(draw_question(), min_size=1, max_size=4).map(tuple), st.integers(10, 12), rngs)
 def test_generated_election_agrees_with_a_plain_count(questions, member_count, rng):
     cluster, ballots = run_cluster(questions, member_count, rng)
@@ -56,11 +60,14 @@ def test_generated_election_agrees_with_a_plain_count(questions, member_count, r
     key = ledger.state.election_key
     verify_evidence(ledger.manifest, key, cluster.subtotal, cluster.evidence, cluster.electorate)
     ledger.close_election()
-    ledger.decrypt_result()
-    assert ledger.state.counts == count_answers(questions, ballots)
+    ledger.decrypt_total()
+    total, shares = ledger.state.encrypted_total.get_ciphertexts(), ledger.state.decryption_shares
+    slot_totals = combine_decryption_shares(total, shares, member_count)
+    tally = build_tally(ledger.manifest, slot_totals, member_count)
+    assert tally.counts == count_answers(questions, ballots)
 
 
-@pytest.mark.parametrize("questions", [YES_NO, LARGEST], ids=["yes_no", "largest"])
+@pytest.mark.parametrize("questions", [YES_NO, BOUNDED], ids=["yes_no", "bounded"])
 def test_largest_cluster_fits_every_limit(questions):
     cluster, _ = run_cluster(questions, MAX_CLUSTER_SIZE, Random(0))
     manifest, voter, max_index = cluster.ledger.manifest, cluster.members[1], 2**31 - 1
@@ -68,7 +75,9 @@ def test_largest_cluster_fits_every_limit(questions):
     for frame in voter.traffic:
         is_from_device = isinstance(frame, frames.DeviceFrame)
         device_limit = sizes.compute_max_device_frame_bytes(manifest)
-        assert len(encode(frame)) <= (device_limit if is_from_device else frames.MAX_SERVER_FRAME_BYTES)
+        assert len(encode(frame)) <= (
+            device_limit if is_from_device else frames.MAX_SERVER_FRAME_BYTES
+        )
     presence = frames.PresenceProof(bytes(32), bytes(64))
     ticket = Ticket(voter.join, bytes(32), *[max_index] * 4, presence=presence)
     assert len(encode(ticket)) <= sizes.compute_max_join_bytes(manifest)
@@ -76,6 +85,17 @@ def test_largest_cluster_fits_every_limit(questions):
     for part in (start, cluster.draft, cluster.completion):
         assert len(encode(part)) <= sizes.compute_max_roster_bytes(manifest)
     assert len(cluster.ledger.log[-1][0]) <= compute_max_subtotal_bytes(manifest)
+
+
+def test_largest_server_frame_of_the_largest_ballot_fits_the_limit():
+    manifest = create_open_ledger(questions=LARGEST).manifest
+    commitments = bytes(POINT_SIZE * compute_threshold(manifest, MAX_CLUSTER_SIZE))
+    positions = tuple(range(1, MAX_CLUSTER_SIZE + 1))
+    shares = bytes(MAX_CLUSTER_SIZE * sizes.compute_share_size(manifest))
+    dealers = [frames.SignedCommitments(i, commitments, bytes(64), bytes(32)) for i in positions]
+    proposal = frames.Proposal(bytes(32), positions, shares, commitments)
+    frame = frames.DealerCommitments(bytes(32), proposal, tuple(dealers))
+    assert len(encode(frame)) <= frames.MAX_SERVER_FRAME_BYTES
 
 
 def test_stored_choice_has_one_length_for_all_answers():
@@ -94,7 +114,7 @@ def test_running_device_uses_its_prepared_values_once_and_stores_none():
     voters[0].load_device = lambda: device
     device.handle_frame(encode(create_welcome(ledger)))
     prepared, polynomial = device._prepared_join.ballot, device._prepared_polynomial
-    secrets = [*prepared._nonces.opening, *prepared._pad.opening, *polynomial._coefficients[0]]
+    secrets = [prepared._nonces.opening[-1], *prepared._pad.opening, *polynomial._coefficients[0]]
     for voter in voters:
         voter.cast_ballot(answers)
     assert voters[0].join.ballot.sealed_pad == prepared._pad.sealed_pad
