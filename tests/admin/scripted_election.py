@@ -133,6 +133,8 @@ class ScriptedElection:
         self._recoveries.append({"recovery_id": nonce, "amendment_count": amendment_count})
 
     async def _fetch_agreed_value(self, path, body_type, check_body, find_agreed_value):
+        if path == "/v1/checkpoint":  # So the history alone must cope with `roll_back_ledger`.
+            raise ApiError(409, "not_available", "the scripted ledger has no checkpoint")
         state = self.ledger.state
         if path == "/v1/recovery":
             digest = state.recovery_digest if state.unconfirmed_recovery else None

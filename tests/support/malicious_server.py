@@ -82,7 +82,9 @@ class MaliciousServer:
         self._forger = Forger(self._rng, context.manifest.server_count)
         # As a leader it appends inadmissible entries, and so cannot vouch for them to itself.
         append_payload = self._context.machine.append
-        self._context.machine.append = lambda payload, verdict, _: append_payload(payload, verdict)
+        self._context.machine.append = lambda payload, verdict, _, get_root=None: append_payload(
+            payload, verdict, False, get_root
+        )
         self._submit_payload, context.replica.submit = context.replica.submit, self._filter_payload
         self._runtime.attach_replica(context.replica)
         self.leader = MaliciousLeader(runtime, context.replica, coalition)
