@@ -19,9 +19,10 @@ from ruvera.page.site import build_site, pin_manifest
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 from tests.page.ballot_types import BALLOT_TYPES
-from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt, start_voters
+from tests.support.clusters import LocalVoter, ScriptedCluster, create_receipt
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
+from tests.support.questions import generate_answers
 
 SERVER_COUNT = 200
 ROLL_SIZE = 2_000_000
@@ -77,10 +78,11 @@ def run_clusters(ballot_type: str, cluster_size: int, cluster_count: int) -> Non
         index = credential.voter_index
         browser = RemoteVoter(ledger, index)
         browser.traffic.append(read_frame())
+        clustermates = [LocalVoter(ledger, index + offset) for offset in range(1, cluster_size)]
+        for voter in clustermates:
+            voter.cast_ballot(generate_answers(ledger.manifest.questions, ledger.rng))
         # The last position has the most expensive commitment check.
-        cluster = ScriptedCluster(
-            [*start_voters(ledger, range(index + 1, index + cluster_size)), browser]
-        )
+        cluster = ScriptedCluster([*clustermates, browser])
         cluster.assemble_subtotal()
         cluster.commit_subtotal()
         print_json(encode(frames.Counted(create_receipt(ledger, index))))
