@@ -221,6 +221,14 @@ def test_certificate_has_the_site_languages_the_organization_and_the_time_zone(t
         assert 'dir="rtl"' in read_page(directory / "certificate-qaa.html")
 
 
+def test_machine_translated_certificate_says_so(tmp_path):
+    write_amended_record(tmp_path / "record")
+    result = run_certificate_command(tmp_path, options="--translation sv --translation en")
+    assert "Svenska is machine-translated" in result.stderr
+    assert "maskinöversatta" in read_page(tmp_path / "out/certificate.html")
+    assert "machine-translated" not in read_page(tmp_path / "out/certificate-en.html")
+
+
 def test_result_precedes_a_long_question(record_path):
     certificate = verify_record(record_path).certificate
     question = replace(certificate.questions[0], text="word " * 999 + "end")

@@ -13,7 +13,6 @@ from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
-from ruvera.crypto.signing import SigningKey
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import format_code
@@ -24,8 +23,8 @@ from ruvera.simulator.local_cluster import LocalCluster
 from tests.page.ballot_types import BALLOT_TYPES
 from tests.page.election_controller import ElectionController, cast_ballots
 from tests.support.amendments import sign_next_amendment
+from tests.support.elections import OFFICER_KEY
 
-OFFICER_KEY = SigningKey(bytes(32))
 HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
 ORGANIZATION = "Riverside <Housing> Cooperative"
 GRACE_S = 30

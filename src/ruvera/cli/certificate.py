@@ -10,7 +10,7 @@ from ruvera.audit.publication import FINAL_DIRECTORY, write_final_data
 from ruvera.audit.record_link import check_record_url, write_record_link
 from ruvera.audit.verify import open_verified_record
 from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
-from ruvera.cli.page import translation_option
+from ruvera.cli.page import resolve_translations, translation_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import stage_directory
@@ -18,7 +18,7 @@ from ruvera.election.manifest import load_manifest
 from ruvera.errors import InputError
 from ruvera.page.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.page.site import load_site_translations
-from ruvera.page.translation import Translation, complete_translations
+from ruvera.page.translation import Translation
 from ruvera.text.time_format import load_time_zone
 
 
@@ -86,7 +86,6 @@ def certify_result(
             fingerprint = site_fingerprint
             final_directory = stack.enter_context(stage_directory(final_path))
             translations = translations or load_site_translations(site_directory)
-        translations = complete_translations(translations)
         record = stack.enter_context(
             open_verified_record(record_path, create_progress_printer(), fingerprint)
         )
@@ -95,6 +94,7 @@ def certify_result(
             organization=organization or record.report.manifest.organization,
             time_zone=time_zone or record.report.manifest.time_zone,
         )
+        translations = resolve_translations(translations, certificate.questions)
         write_certificate(certificate, certificate_directory, translations)
         if site_directory is not None:
             write_certificate(certificate, final_directory, translations)

@@ -1,6 +1,7 @@
 """The `ruvera page` commands."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
@@ -10,41 +11,75 @@ import click
 
 from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import manifest_option
-from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
+from ruvera.cli.path_types import DIRECTORY
 from ruvera.client.api import ApiClient
 from ruvera.election.browser_urls import expand_server_urls
 from ruvera.election.files import encode_json_document, stage_directory
 from ruvera.election.manifest import Manifest
+from ruvera.election.question import Question
+from ruvera.errors import InputError
 from ruvera.page.local_server import serve_local_site
 from ruvera.page.site import INDEX_FILE, build_site
 from ruvera.page.translation import (
+    BUILT_IN_LANGUAGES,
     Translation,
     complete_translation,
+    complete_translations,
     list_missing_keys,
-    load_english,
+    load_built_in_translation,
+    load_default_translations,
     load_translation,
 )
 
 
-def _read_translation(path: Path) -> Translation:
-    translation = load_translation(path)
-    if missing_keys := list_missing_keys(translation):
-        click.echo(
-            f"Warning: {path} is from an earlier release, so these messages are in English: "
-            f"{', '.join(missing_keys)}. Translate them in the output of "
-            f"`ruvera page translation {path}`.",
-            err=True,
+def _load_named_translation(source: str) -> Translation:
+    """Return the translation in the file `source`, or else the built-in one of that language."""
+    if source in BUILT_IN_LANGUAGES and not Path(source).is_file():
+        return load_built_in_translation(source)
+    if not Path(source).exists():
+        raise InputError(
+            f"translation {source!r} is neither a file nor one of {', '.join(BUILT_IN_LANGUAGES)}"
         )
-    return translation
+    return load_translation(Path(source))
+
+
+def _read_translations(sources: Sequence[str]) -> list[Translation]:
+    translations = list(map(_load_named_translation, sources))
+    for source, translation in zip(sources, translations, strict=True):
+        if missing_keys := list_missing_keys(translation):
+            click.echo(
+                f"Warning: {source} is from an earlier release, so these messages are in English: "
+                f"{', '.join(missing_keys)}. Translate them in the output of "
+                f"`ruvera page translation {source}`.",
+                err=True,
+            )
+    return complete_translations(translations)
+
+
+def resolve_translations(
+    translations: list[Translation], questions: Sequence[Question]
+) -> list[Translation]:
+    """Return `translations`, or else those for `questions`, and name the machine-made ones."""
+    translations = translations or load_default_translations(questions)
+    for item in translations:
+        if item.is_machine_translated:
+            click.echo(
+                f"Note: the interface in {item.name} is machine-translated, and says so. To review "
+                f"it, edit the output of `ruvera page translation {item.language}`.",
+                err=True,
+            )
+    return translations
 
 
 translation_option = click.option(
     "--translation",
     "translations",
-    type=EXISTING_FILE,
+    metavar="FILE|LANGUAGE",
     multiple=True,
-    callback=lambda _context, _parameter, paths: list(map(_read_translation, paths)),
-    help="Translation file. Repeat it for each language, the default first. [default: English]",
+    callback=lambda _context, _parameter, sources: _read_translations(sources),
+    help=f"Translation file, or one of {', '.join(BUILT_IN_LANGUAGES)}; all but en are "
+    "machine-translated. Repeat it for each language, the default first. "
+    "[default: the languages of the questions]",
 )
 
 
@@ -86,6 +121,7 @@ def write_site(
         raise click.UsageError("--server-url is required, since the inventory had no browser_url")
     server_urls = expand_server_urls(manifest, url_template)
     election_key = query_api(manifest, None, ApiClient.get_election_key) if should_pin_key else None
+    translations = resolve_translations(translations, manifest.questions)
     site = build_site(manifest, server_urls, translations, election_key)
     with stage_directory(output_directory) as staging_directory:
         for name, content in site.items():
@@ -114,6 +150,7 @@ def write_site(
 @translation_option
 def serve_site(manifest: Manifest, port: int, translations: list[Translation]) -> None:
     """Serve the site to this machine only. The servers need no public certificates."""
+    translations = resolve_translations(translations, manifest.questions)
 
     async def serve_forever() -> None:
         async with serve_local_site(manifest, port, translations) as site_url:
@@ -127,13 +164,13 @@ def serve_site(manifest: Manifest, port: int, translations: list[Translation]) -
 
 
 @page_group.command("translation")
-@click.argument("path", metavar="[FILE]", type=EXISTING_FILE, required=False)
-def print_translation(path: Path | None) -> None:
+@click.argument("source", metavar="[FILE|LANGUAGE]", default="en")
+def print_translation(source: str) -> None:
     """Print the English translation file, to copy and translate.
 
-    With FILE, print that translation with the messages that this release adds, in English.
+    With FILE or a built-in LANGUAGE, print that translation, with any missing messages in English.
     """
-    translation = complete_translation(load_translation(path)) if path else load_english()
+    translation = complete_translation(_load_named_translation(source))
     # JSON escapes only the control characters below 0x20.
     escapes = {code: f"\\u{code:04x}" for code in range(0x7F, 0xA0)}
     click.echo(encode_json_document(translation).decode().translate(escapes).encode(), nl=False)

@@ -18,7 +18,7 @@ from ruvera.page.result_messages import (
     list_figure_messages,
     list_rule_messages,
 )
-from ruvera.page.translation import Translation, complete_translations
+from ruvera.page.translation import Translation, complete_translations, load_default_translations
 
 CERTIFICATE_PAGE_FILE = "certificate.html"
 _COLUMN_KEYS = ("certificate.option", "certificate.ballots", "certificate.percentage")
@@ -36,7 +36,9 @@ def write_certificate(
     certificate: ResultCertificate, directory: Path, translations: Sequence[Translation] = ()
 ) -> None:
     """Write certificate.json and the pages. The first of `translations` is certificate.html."""
-    default, *others = complete_translations(translations)
+    default, *others = complete_translations(
+        translations or load_default_translations(certificate.questions)
+    )
     pages = {CERTIFICATE_PAGE_FILE: default}
     pages |= {f"certificate-{item.language}.html": item for item in others}
     links = (
@@ -75,10 +77,12 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         "method": text.translate("certificate.method", count=certificate.server_count),
         "manifest_digest": result.manifest_digest,
     }
+    note = escape(text.translate("certificate.machine_translated"))
     template = (files("ruvera.page") / CERTIFICATE_PAGE_FILE).read_text(encoding="utf-8")
     return Template(template).substitute(
         {name: escape(value) for name, value in plain_fields.items()},
         navigation=navigation,
+        translation_note=f"<p>{note}</p>" if text.translation.is_machine_translated else "",
         warning="\n".join(
             f'<p class="warning">{escape(item)}</p>' for item in text.list_warnings()
         ),

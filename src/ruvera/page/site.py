@@ -18,7 +18,12 @@ from ruvera.election.files import read_bounded_file
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.question import Question, Wording
 from ruvera.errors import InputError
-from ruvera.page.translation import Translation, complete_translations, decode_translation
+from ruvera.page.translation import (
+    Translation,
+    complete_translations,
+    decode_translation,
+    load_default_translations,
+)
 
 INDEX_FILE = "index.html"
 
@@ -43,10 +48,13 @@ def build_site(
     """Return the content of each file by name.
 
     Each of `server_urls` is an HTTPS URL or is relative to the site. The first of `translations`
-    is the default language; with none, the site is in English. The page trusts `election_key`, so
-    the caller must have verified it. Without one, each device verifies the key of its gateway.
+    is the default language; with none, the site has the built-in ones of the questions' languages.
+    The page trusts `election_key`, so the caller must have verified it. Without one, each device
+    verifies the key of its gateway.
     """
-    translations = complete_translations(translations)
+    translations = complete_translations(
+        translations or load_default_translations(manifest.questions)
+    )
     site = {path.name: path.read_bytes() for path in (_PACKAGE / "static").iterdir()}
     site[MANIFEST_FILE] = encode_manifest(manifest)
     pinned_manifest = pin_manifest(manifest, server_urls, election_key)

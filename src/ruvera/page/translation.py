@@ -9,10 +9,16 @@ from typing import Annotated, Literal
 import msgspec
 
 from ruvera.election.files import decode_versioned_json, read_bounded_file
+from ruvera.election.question import Question
 from ruvera.errors import InputError
 
 TRANSLATION_VERSION = 5
 ENGLISH_FILE = files("ruvera.page") / "english.json"
+_BUILT_IN_FILES = {"en": ENGLISH_FILE} | {
+    language: files("ruvera.page") / "translations" / f"{language}.json"
+    for language in ("de", "es", "fr", "sv")
+}
+BUILT_IN_LANGUAGES = tuple(_BUILT_IN_FILES)
 
 # Keys of earlier versions. A message whose meaning changes gets a new key.
 _RETIRED_KEYS = {
@@ -48,19 +54,39 @@ _LanguageTag = Annotated[
 _Text = Annotated[str, msgspec.Meta(min_length=1)]
 
 
-class Translation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The messages in one language. `name` is that language's name for itself."""
+class Translation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The messages in one language. `name` is that language's name for itself.
+
+    The pages tell their readers if `is_machine_translated`.
+    """
 
     version: int
     language: _LanguageTag
     name: _Text
     direction: Literal["ltr", "rtl"]
+    is_machine_translated: bool = False
     messages: dict[str, _Text]
 
 
 def load_english() -> Translation:
-    """Return the built-in translation."""
+    """Return the translation that defines the keys, and that has every message."""
     return msgspec.json.decode(ENGLISH_FILE.read_bytes(), type=Translation)
+
+
+def load_built_in_translation(language: str) -> Translation:
+    """Return the translation for one of BUILT_IN_LANGUAGES. It may lack the newest messages."""
+    return msgspec.json.decode(_BUILT_IN_FILES[language].read_bytes(), type=Translation)
+
+
+def load_default_translations(questions: Sequence[Question]) -> list[Translation]:
+    """Return the completed built-in translation for each language of `questions`, default first.
+
+    English serves a language that has none.
+    """
+    wordings = (*questions, *(item for question in questions for item in question.translations))
+    subtags = [wording.language.partition("-")[0] for wording in wordings if wording.language]
+    languages = dict.fromkeys(item if item in _BUILT_IN_FILES else "en" for item in subtags or [""])
+    return complete_translations(list(map(load_built_in_translation, languages)))
 
 
 def load_translation(path: Path) -> Translation:
@@ -103,11 +129,11 @@ def complete_translation(translation: Translation) -> Translation:
 
 
 def complete_translations(translations: Sequence[Translation]) -> list[Translation]:
-    """Return the completed `translations`, or English if there is none."""
+    """Return the completed `translations`, whose languages must be distinct."""
     languages = [translation.language for translation in translations]
     if len(set(languages)) != len(languages):
         raise InputError(f"translations must have distinct languages, got {languages}")
-    return list(map(complete_translation, translations)) or [load_english()]
+    return list(map(complete_translation, translations))
 
 
 def format_message(translation: Translation, key: str, values: Mapping[str, str]) -> str:

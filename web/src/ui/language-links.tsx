@@ -4,15 +4,23 @@ import { selectByLanguage, translate, translation } from "./translation.ts";
 /** Links to each language of the interface or of a question. */
 export function LanguageLinks() {
   const wordings = manifest.questions.flatMap((question) => question.wordings);
-  const names = new Map(translations.map(({ language, name }) => [language, name]));
-  for (const { language } of wordings) {
-    if (language && !names.has(language)) names.set(language, getLanguageName(language));
-  }
-  if (names.size < 2) return null;
-  const current = selectByLanguage<{ language: string }>([translation, ...wordings]);
+  const languages = wordings.map(({ language }) => language).filter(Boolean);
+  // The link of "es-MX" also selects the interface in "es".
+  const isCovered = (tag: string) =>
+    !languages.includes(tag) && languages.some((language) => language.startsWith(`${tag}-`));
+  const names = new Map(
+    translations
+      .filter(({ language }) => !isCovered(language))
+      .map((item) => [item.language, item.name]),
+  );
+  for (const language of languages)
+    names.set(language, names.get(language) ?? getLanguageName(language));
+  const [first, ...others] = [...names].map(([language, name]) => ({ language, name }));
+  if (!first || others.length === 0) return null;
+  const current = selectByLanguage([first, ...others], translation.language);
   return (
     <nav class="languages" aria-label={translate("site.language")}>
-      {[...names].map(([language, name]) => (
+      {[first, ...others].map(({ language, name }) => (
         <a
           key={language}
           href={`?lang=${language}`}

@@ -67,6 +67,9 @@ function Footer() {
           <Message id="site.help" values={{ contact: manifest.helpContact }} />
         </p>
       )}
+      {translation.is_machine_translated && (
+        <p class="help">{translate("site.machine_translated")}</p>
+      )}
       <p>{translate("site.fingerprint")}</p>
       <Digest value={bytesToHex(manifest.digest)} />
     </footer>

@@ -8,6 +8,7 @@ const Translation = z.object({
   language: z.string(),
   name: z.string(),
   direction: z.enum(["ltr", "rtl"]),
+  is_machine_translated: z.boolean(),
   messages: z.record(z.string(), z.string()),
 });
 const Site = z.object({ manifest: Manifest, translations: z.tuple([Translation], Translation) });

@@ -26,7 +26,7 @@ export function getHeadingId(questionIndex: number): string {
 /** One question with its options. The screen's title is the heading of a sole question. */
 export function QuestionField(props: QuestionFieldProps) {
   const { question, questionIndex, optionOrder, answer, isValidated, onChange } = props;
-  const { minChoices, maxChoices, exclusiveOptions } = question;
+  const { minChoices, maxChoices, exclusiveOptions, rules } = question;
   const [headingId, errorId] = [getHeadingId(questionIndex), `error-${questionIndex}`];
   const isInvalid = isValidated && !isValidAnswer(question, answer);
   const isExclusive = answer.some((option) => exclusiveOptions.includes(option));
@@ -69,6 +69,7 @@ export function QuestionField(props: QuestionFieldProps) {
         aria-describedby={errorId}
       >
         <legend id={`instruction-${questionIndex}`} class="hint">
+          {rules.seats > 1 && `${translate("ballot.seats", { count: rules.seats })} `}
           {describeLimits(question)}
         </legend>
         <p id={errorId} class="error" role={soleQuestion ? "alert" : undefined}>

@@ -145,6 +145,10 @@ test("an explanation has paragraphs and https links, and each question has its o
   const swedishPage = await openBallot(election.allocateVoter().link, { locale: "sv-SE" });
   await swedishPage.locator("[lang=sv]").getByText("Ska motion 13 antas?").waitFor();
   await swedishPage.locator("[lang=en]").getByText("Who should serve on the board?").waitFor();
+  await waitForHeading(swedishPage, "Din röstsedel");
+  await swedishPage.getByText("maskinöversatta").waitFor();
+  expect(await page.getByText("machine-translated").count()).toBe(0);
+  expect(await swedishPage.locator(".languages a").allInnerTexts()).toEqual(["English", "Svenska"]);
   await checkScreen(swedishPage, "many-swedish");
 });
 
