@@ -253,12 +253,16 @@ async def test_export_leaves_a_server_with_empty_slow_or_oversized_ledger_pages(
     assert starts == [0]
 
 
-async def test_export_finishes_when_evidence_is_lost_everywhere(api, tmp_path, monkeypatch):
+async def test_only_a_declaration_marks_evidence_as_lost(api, tmp_path, monkeypatch):
     monkeypatch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.01,) * 10**5)
     monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     path = [path for path in api.bodies if "evidence" in path][1]
     del api.bodies[path]
-    [entry] = await asyncio.wait_for(export_record(api.manifest, tmp_path / "record"), TIMEOUT_S)
+    with pytest.raises(InputError, match=rf"(?s)cluster {path[-64:]}.*--declare-lost 1"):
+        await asyncio.wait_for(export_record(api.manifest, tmp_path / "record"), TIMEOUT_S)
+    assert not (tmp_path / "record").exists()
+    export = export_record(api.manifest, tmp_path / "record", declared_lost_count=1)
+    [entry] = await asyncio.wait_for(export, TIMEOUT_S)
     assert path.endswith(entry.subtotal.cluster_id.hex())
     lines = (tmp_path / "record/evidence.jsonl").read_bytes().splitlines()
     assert [bool(msgspec.json.decode(line)["evidence"]) for line in lines] == [True, False, True]

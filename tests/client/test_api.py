@@ -236,11 +236,6 @@ async def test_pinned_certificate_is_valid_by_any_clock(future_certificates, led
     await (await open_websocket(ledger.manifest.servers[0])).close()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="K281: a timeout discards the errors of the servers that answered",
-)
 async def test_timeout_names_the_error_of_a_server_that_answered(tmp_path):
     async def handle_request(_request):
         body = ErrorResponse("no_quorum", "no quorum is reachable")
@@ -262,5 +257,4 @@ async def test_timeout_names_the_error_of_a_server_that_answered(tmp_path):
         await server.cleanup()
         for listener in listeners:
             listener.close()
-    if "quorum" not in str(error.value):
-        pytest.fail(f"the error omits the 503 response: {error.value}")
+    assert "no quorum is reachable" in str(error.value)

@@ -1,6 +1,7 @@
 """Simulated servers that run the ledger and the key services, without gateways or devices."""
 
 from random import Random
+from types import SimpleNamespace
 
 from ruvera.consensus.replica import Replica, initialize_storage
 from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
@@ -9,6 +10,7 @@ from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
+from ruvera.node.mirror_service import MirrorService
 from tests.simulation.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import create_test_election
@@ -44,6 +46,8 @@ class CeremonyServer:
         )
         self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation
+        # These servers store no evidence, so they demand none.
+        self.mirror_service = MirrorService(self.context, SimpleNamespace(missing_clusters=set()))
         self.replica.start()
         self.lifecycle.start()
 

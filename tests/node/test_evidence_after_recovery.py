@@ -18,6 +18,7 @@ from tests.node.test_evidence_store import (
     submit_entry,
 )
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.operators import Operators
 from tests.simulation.test_dropped_receipts import recover_from_backups
 from tests.support.amendments import sign_next_amendment
@@ -51,32 +52,42 @@ def test_draft_is_not_attested_if_it_depends_on_a_grant_after_its_opening(electi
         verify_cluster_draft(context, subtotal.cluster_id, decode_evidence(evidence).draft)
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError, reason="K13: attestations outlive a recovery")
-def test_subtotal_that_is_submitted_again_counts_only_with_evidence(election):
+@pytest.mark.parametrize("has_mirror", [True, False])
+def test_subtotal_that_is_submitted_again_has_evidence_only_with_a_mirror(election, has_mirror):
     backups = [host.disk.create_snapshot() for host in election.world.hosts]
-    entry = commit_subtotal(election)
-    [opening] = [item for _, item, _ in election.ledger.entries if isinstance(item, ClusterOpened)]
-    recover_from_backups(election, backups)
-    election.world.run_for(2)
-    assert election.get_state().ballot_count == 0
-    submit_entry(election, 0, opening)
-    submit_entry(election, 0, entry)
-    if election.get_state().ballot_count and fetch_evidence(election, 1, entry) is None:
-        raise LookupError("no server has the evidence of a counted subtotal")
+    with SimulatedMirror(election.world, election.manifest) as mirror:
+        entry = commit_subtotal(election)
+        mirror.wait_until_current()
+        mirror.crash()  # The recovery would otherwise drop nothing.
+        entries = [item for _, item, _ in election.ledger.entries]
+        [opening] = [item for item in entries if isinstance(item, ClusterOpened)]
+        recover_from_backups(election, backups)
+        election.world.run_for(2)
+        assert election.get_state().ballot_count == 0
+        if has_mirror:
+            mirror.start()
+        submit_entry(election, 0, opening)
+        submit_entry(election, 0, entry)
+        fetch_evidence(election, 1, entry)  # Its attesters notice that they lack it.
+        election.world.run_for(10)
+    assert election.get_state().ballot_count == 24
+    assert (fetch_evidence(election, 1, entry) is not None) == has_mirror
 
 
-LOST_EVIDENCE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K12: not every server has the evidence"
-)
-
-
-@pytest.mark.parametrize("has_copy", [True, pytest.param(False, marks=LOST_EVIDENCE)])
-def test_counted_subtotal_verifies_after_a_recovery_from_one_disk(has_copy):
-    with MaliciousElection(0, 9, [], []) as election:
+@pytest.mark.parametrize("source", ["disk", "mirror", None])
+def test_counted_subtotal_verifies_after_a_recovery_from_one_disk_if_a_copy_exists(source):
+    has_copy = source == "disk"
+    with (
+        MaliciousElection(0, 9, [], []) as election,
+        SimulatedMirror(election.world, election.manifest) as mirror,
+    ):
         operators = Operators(election)
         election.wait_until_open()
         entry, hosts = commit_subtotal(election), election.world.hosts
         intact_host = next(host for host in hosts if has_valid_copy(host, entry) == has_copy)
+        mirror.wait_until_current()
+        if source != "mirror":
+            mirror.crash()
         for host in hosts:
             election.crash_server(host.index)
             if host is not intact_host:
@@ -85,7 +96,8 @@ def test_counted_subtotal_verifies_after_a_recovery_from_one_disk(has_copy):
         election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
         election.world.run_for(REPAIR_TIME_S)
         assert election.get_state().ballot_count == 24
-        if (evidence := fetch_evidence(election, intact_host.index, entry)) is None:
-            pytest.fail("no server has the evidence of a counted subtotal")
-        key, electorate = election.fetch_election_key(), election.configuration.electorate
-        verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)
+        evidence = fetch_evidence(election, intact_host.index, entry)
+        assert (evidence is None) == (source is None)
+        if evidence is not None:
+            key, electorate = election.fetch_election_key(), election.configuration.electorate
+            verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)

@@ -217,7 +217,7 @@ def delete_other_copies(election, entry):
     return election.world.hosts[source], election.world.hosts[holder]
 
 
-def test_evidence_is_missing_only_once_its_silent_source_is_down(election):
+def test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down(election):
     entry = commit_subtotal(election)
     source, holder = delete_other_copies(election, entry)
     requests = []
@@ -230,14 +230,14 @@ def test_evidence_is_missing_only_once_its_silent_source_is_down(election):
     election.world.message_filters.append(drop_response)
     repair = restart_without_evidence(election, holder.index)
     election.world.run_for(REPAIR_TIME_S)
-    assert not repair.missing_clusters
+    assert repair.missing_clusters and not repair.is_restored
     # Holders that ask each other must not start a search with each request.
     assert len(requests) < 5 * election.manifest.server_count**2
     source.crash()
-    election.wait_until(lambda: repair.missing_clusters, REPAIR_TIME_S, "missing evidence")
+    election.wait_until(lambda: repair.is_restored, 2 * REPAIR_TIME_S, "readiness")
 
 
-def test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live(election):
+def test_server_is_not_ready_while_its_source_answers_too_late_to_be_live(election):
     entry = commit_subtotal(election)
     source, holder = delete_other_copies(election, entry)
     world, end_s = election.world, election.world.now_s + 2 * REPAIR_TIME_S
@@ -248,53 +248,11 @@ def test_evidence_is_not_missing_while_its_source_answers_too_late_to_be_live(el
     while world.now_s < end_s:
         source.uplink_free_s = world.now_s + 10
         world.run_for(0.5)
-        assert not repair.missing_clusters and not repair.is_restored
+        assert not repair.is_restored
     assert source.index not in holder.program.context.replica.live_servers
     assert not has_valid_copy(holder, entry)
 
 
-@pytest.mark.parametrize("later_response", ["expired", "copy"])
-def test_late_denial_counts_until_it_expires_or_its_sender_has_a_copy(election, later_response):
-    entry = commit_subtotal(election)
-    source, holder = delete_other_copies(election, entry)
-    world, evidence, responses = election.world, holder.program.evidence, []
-
-    def drop_response(sender, _receiver, message):
-        if sender != source.index or not isinstance(message, EvidenceResponse):
-            return True
-        responses.append(message)
-        return False
-
-    def list_silent_servers():
-        results = []
-        search = evidence.fetch(entry, results.append)
-        election.wait_until(lambda: results, 20, "end of the search")
-        assert results == [None]
-        return evidence.list_silent_servers(search)
-
-    def deliver_response(response):
-        evidence._handle_response(source.index, response)
-
-    world.message_filters.append(drop_response)
-    assert list_silent_servers() == [source.index]
-    deliver_response(EvidenceResponse(bytes(32), None, None))
-    assert list_silent_servers() == [source.index]
-    deliver_response(EvidenceResponse(entry.subtotal.cluster_id, None, None))
-    assert list_silent_servers() == []
-    if later_response == "copy":
-        # Without an active search, the copy is not stored.
-        election.wait_until(lambda: not evidence._searches, 10, "end of all searches")
-        deliver_response(next(item for item in responses if item.is_complete))
-    else:
-        world.run_for(fetcher.CONTACT_TIMEOUT_S)
-    assert list_silent_servers() == [source.index]
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="K270: a live server that ignores requests cannot be told from a congested holder",
-)
 def test_lost_evidence_is_reported_although_one_server_ignores_requests(election):
     entry = commit_subtotal(election)
     source, holder = delete_other_copies(election, entry)
@@ -304,15 +262,14 @@ def test_lost_evidence_is_reported_although_one_server_ignores_requests(election
     )
     repair = restart_without_evidence(election, holder.index)
     election.world.run_for(2 * REPAIR_TIME_S)
-    if not repair.missing_clusters:
-        pytest.fail("one silent server suppresses the report of lost evidence")
+    assert repair.missing_clusters
 
 
-def test_evidence_is_not_missing_if_the_search_limit_prevents_its_search(election, monkeypatch):
+def test_server_is_not_ready_if_the_search_limit_prevents_its_search(election, monkeypatch):
     entry = commit_subtotal(election)
     monkeypatch.setattr(fetcher, "MAX_SEARCH_COUNT", 0)
     repair = restart_without_evidence(election, entry.holders[0])
-    assert not repair.missing_clusters and not repair.is_restored
+    assert not repair.is_restored
 
 
 def test_holder_in_a_crash_loop_gets_a_substitute(election):
@@ -342,11 +299,6 @@ def test_scan_of_a_slow_disk_returns_to_the_event_loop(election, monkeypatch):
     assert len(set(read_times_s)) == len(election.ledger.subtotals)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="K279: a denial still counts after its sender has restarted with a copy",
-)
 def test_denial_does_not_count_after_its_sender_restarts_with_a_copy(election):
     entry = commit_subtotal(election)
     source, holder = delete_other_copies(election, entry)
@@ -363,6 +315,4 @@ def test_denial_does_not_count_after_its_sender_restarts_with_a_copy(election):
     search = evidence.fetch(entry, results.append)
     election.wait_until(lambda: len(results) == 2, 20, "end of both searches")
     assert results == [None, None] and has_valid_copy(source, entry)
-    assert source.index in search.pending_servers
-    if source.index not in evidence.list_silent_servers(search):
-        pytest.fail("a denial from before the restart turns a timeout into lost evidence")
+    assert search.list_silent_servers() == [source.index]

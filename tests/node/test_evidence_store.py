@@ -235,17 +235,13 @@ def test_certificate_waits_until_the_draft_is_durable_on_a_second_server(electio
     assert certificates
 
 
-@pytest.mark.parametrize("is_version_1", [False, True])
-def test_fetch_skips_holders_with_a_false_completion(election, is_version_1):
+def test_fetch_skips_holders_with_a_false_completion(election):
     entry = commit_subtotal(election)
     cluster_id, hosts = entry.subtotal.cluster_id, election.world.hosts
     expected = read_evidence(hosts[entry.holders[0]].disk, cluster_id)
     for holder in entry.holders[:-1]:
-        parts = {b"/1": expected.draft, b"/2": expected.completion[:-1] + b"?"}
-        writes = [Put(Table.EVIDENCE, cluster_id + key, part) for key, part in parts.items()]
-        hosts[holder].disk.write([DELETE_ALL_EVIDENCE, *writes])
-    if is_version_1:
-        entry = replace(entry, completion_digest=None)
+        key = cluster_id + b"/2" + entry.completion_digest
+        hosts[holder].disk.write([Put(Table.EVIDENCE, key, expected.completion[:-1] + b"?")])
     evidence = fetch_evidence(election, entry.holders[0], entry)
     assert decode_evidence(evidence).completion == expected.completion
 

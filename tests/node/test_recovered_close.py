@@ -9,6 +9,7 @@ from ruvera.election.entries import GraceStarted
 from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
 from tests.node.ceremony import Ceremony
+from tests.simulation.mirrors import SimulatedMirror
 
 SERVER_COUNT, QUORUM = 8, 5
 FIRST_COUNTS, FINAL_COUNTS = (7, 3), (7, 13)
@@ -139,12 +140,21 @@ def short_excerpts(monkeypatch):
     monkeypatch.setattr("ruvera.consensus.excerpts.MAX_EXCERPT_ENTRIES", 1)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K10: every copy of a signed subtotal is lost"
-)
-def test_logs_that_end_before_the_stored_close_yield_a_result(short_excerpts, ceremony):
-    recover_servers(ceremony, list_signers_first(ceremony)[:QUORUM], stale_count=QUORUM)
-    assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
+@pytest.mark.parametrize("has_mirror", [True, False])
+def test_logs_that_end_before_the_stored_close_yield_a_result_only_with_a_mirror(
+    short_excerpts, ceremony, has_mirror
+):
+    with SimulatedMirror(ceremony.world, ceremony.election.manifest) as mirror:
+        for host in ceremony.hosts:
+            host.start()
+        ceremony.wait_for_leader()
+        mirror.wait_until_current(requires_evidence=False)
+        for host in ceremony.hosts:
+            host.crash()
+        if not has_mirror:
+            mirror.crash()
+        recover_servers(ceremony, list_signers_first(ceremony)[:QUORUM], stale_count=QUORUM)
+    assert ceremony.get_distinct_counts() == {FINAL_COUNTS if has_mirror else None}
 
 
 def test_recovery_from_logs_before_the_opening_keeps_the_election_key():

@@ -14,15 +14,14 @@ from prometheus_client.parser import text_string_to_metric_families
 from ruvera.api.responses import LedgerPage, RollMembership
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
-from ruvera.client.api import UnreachableError
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
-from ruvera.consensus.replica import Replica
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
+from ruvera.errors import InputError
 from ruvera.node.evidence import store
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceResponse
@@ -185,8 +184,6 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     monkeypatch.setattr(store, "read_evidence", read_no_evidence)
     monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     assert (await deployment.send_request(evidence_path)).error == (503, "evidence_unreachable")
-    assert await download_evidence() == [""] * len(expected_evidence)
-    monkeypatch.setattr(Replica, "is_live", False)
     with pytest.raises(aiohttp.ClientError):
         await deployment.send_request("/v1/record")
 
@@ -207,13 +204,25 @@ async def test_record_marks_no_evidence_as_lost_while_its_holders_time_out(
         patch.setattr("ruvera.audit.export._RETRY_DELAYS_S", (0.5,) * 5)
         # The store sends what it reads, and the fetcher ignores another cluster's response.
         patch.setattr(store, "read_evidence", lambda *_: EvidenceResponse(bytes(32), None, None))
-        with pytest.raises(UnreachableError, match=r"evidence of cluster .* timed out on"):
+        with pytest.raises(InputError, match=r"(?s)could not be obtained.*did not answer"):
             await export_record(deployment.manifest, tmp_path / "record")
         with pytest.raises(aiohttp.ClientError):
             await deployment.send_request("/v1/record")
         response = await deployment.send_request(f"/v1/evidence/{subtotal['cluster_id']}")
-        assert response.error == (503, "busy")
+        assert response.error == (503, "evidence_unreachable")
+        assert response.document["silent_servers"] == [0, 1, 2]
     assert await export_record(deployment.manifest, tmp_path / "record") == []
+
+    def ignore_requests_on_one_server(storage, cluster_id, *_digests):
+        is_silent = storage._database._directory == deployment.options[1].data_directory
+        return EvidenceResponse(bytes(32) if is_silent else cluster_id, None, None)
+
+    monkeypatch.setattr("ruvera.node.evidence.fetcher.REQUEST_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0)
+    monkeypatch.setattr(store, "read_evidence", ignore_requests_on_one_server)
+    with pytest.raises(InputError, match=f"may have it: .*{deployment.manifest.servers[1].name}"):
+        await export_record(deployment.manifest, tmp_path / "partial")
+    assert await export_record(deployment.manifest, tmp_path / "partial", declared_lost_count=9)
 
 
 @pytest.mark.parametrize("server_count", [3])

@@ -34,12 +34,13 @@ def withhold_tickets(election, voter_count):
     return add_voters(election, voter_count, region=2)
 
 
-def recover_disks_from_before_the_receipts(election):
-    """Return the devices whose receipts the recovery has dropped."""
+def recover_disks_from_before_the_receipts(election, delay_s=0):
+    """Return the devices that got their receipts `delay_s` before the loss of the disks."""
     election.wait_until_open()
     snapshots = {host: host.disk.create_snapshot() for host in election.world.hosts}
     devices = election.add_devices(12, rtt_ms=70)
     wait_for_receipts(election, devices)
+    election.world.run_for(delay_s)
     for host, snapshot in snapshots.items():
         host.restore_disk(snapshot)
     Operators(election).recover_ledger()

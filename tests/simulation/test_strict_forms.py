@@ -1,11 +1,14 @@
 """The limits and workloads that other tests have eased. See journal/k48-weakened-tests.md."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from ruvera.protocol.frames import RetryAfter
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.test_excuses import recover_disks_from_before_the_receipts, withhold_tickets
 from tests.simulation.test_malicious_servers import (
@@ -43,11 +46,12 @@ def test_voters_who_never_dealt_are_told_not_saved_after_an_outage(election, out
     assert {device.result.reason for device in devices} == {"too_few_voters"}
 
 
-@expect_loss("K47: no disk is left with the subtotal")
-def test_receipts_outlast_a_recovery_from_older_disks():
+@pytest.mark.parametrize("has_mirror", [True, False])
+def test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror(has_mirror):
     with MaliciousElection(0, 5, [], [], 30) as election:
-        devices = recover_disks_from_before_the_receipts(election)
-        assert election.get_state().ballot_count == len(devices)
+        with SimulatedMirror(election.world, election.manifest) if has_mirror else nullcontext():
+            devices = recover_disks_from_before_the_receipts(election, delay_s=1)
+        assert election.get_state().ballot_count == (len(devices) if has_mirror else 0)
 
 
 def test_leader_that_spoils_clusters_makes_nobody_vote_again():

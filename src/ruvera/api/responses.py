@@ -38,11 +38,15 @@ PeriodName = Literal["before_opening", "open", "grace", "closed"]
 UnixSeconds = Annotated[float, Meta(ge=0, le=2**37)]
 
 
-class ErrorResponse(Struct, frozen=True):
-    """Body of every response with a status of 400 or above. `error` is a stable code."""
+class ErrorResponse(Struct, frozen=True, omit_defaults=True):
+    """Body of every response with a status of 400 or above. `error` is a stable code.
+
+    `silent_servers` are the indexes of those that did not answer a search for evidence.
+    """
 
     error: str
     message: str
+    silent_servers: tuple[int, ...] = ()
 
 
 class ServerStatus(Struct, frozen=True):

@@ -11,6 +11,7 @@ from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import TypeVar
 
+from ruvera.audit.lost_evidence import verify_declared_loss
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.crypto.merkle import MerkleTree
@@ -53,11 +54,16 @@ _LEDGER_BYTES_PER_ENTRY = 2 * 2**10
 
 
 async def export_record(
-    manifest: Manifest, output_directory: Path, *, include_result: bool = True
+    manifest: Manifest,
+    output_directory: Path,
+    *,
+    include_result: bool = True,
+    declared_lost_count: int = 0,
 ) -> list[SubtotalCommitted]:
     """Write the record to `output_directory`, which must be missing or empty.
 
-    Returns the subtotals whose evidence no server has. Their evidence in the record is empty.
+    Returns the subtotals whose evidence no server sent. Their evidence in the record is empty.
+    If they are more than `declared_lost_count`, it writes nothing and raises InputError.
     Raises ApiError if `include_result` is true and there is no result yet. The roll, ledger and
     evidence are compared with their digests; `verify_record` checks the rest.
     """
@@ -79,6 +85,9 @@ async def export_record(
             await source.download_ledger(checkpoint)
         chunks = generate_record(manifest, roll, checkpoint, tally, source, _MAX_BUFFERED_SUBTOTALS)
         await write_record(chunks, directory)
+        verify_declared_loss(
+            manifest, source.subtotals_without_evidence, declared_lost_count, source.silent_servers
+        )
     return source.subtotals_without_evidence
 
 
@@ -100,6 +109,7 @@ class _ApiSource:
 
     def __init__(self, clients: Sequence[ApiClient]) -> None:
         self.subtotals_without_evidence: list[SubtotalCommitted] = []
+        self.silent_servers: set[int] = set()
         self._clients = cycle(clients)
         self._entries: list[tuple[bytes, bytes]] = []
         self._evidence_timeout = MissingEvidenceTimeout()
@@ -184,10 +194,11 @@ class _ApiSource:
         async def request_evidence(client: ApiClient) -> bytes:
             try:
                 return await self._download_evidence(client, entry)
-            except MissingEvidenceError:
+            except MissingEvidenceError as error:
                 await subtotal_slot.aclose()
                 if self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
                     raise
+                self.silent_servers |= error.silent_servers
             self.subtotals_without_evidence.append(entry)
             return b""
 

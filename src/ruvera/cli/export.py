@@ -26,19 +26,30 @@ from ruvera.text.count_format import format_count
     is_flag=True,
     help="Export an election that has no result, to find a forged subtotal.",
 )
-def export_election(manifest: Manifest, output_directory: Path, without_result: bool) -> None:
+@click.option(
+    "--declare-lost",
+    "declared_lost_count",
+    type=click.IntRange(min=0),
+    default=0,
+    metavar="COUNT",
+    help="Write the record without the evidence of up to COUNT subtotals that cannot be obtained.",
+)
+def export_election(
+    manifest: Manifest, output_directory: Path, without_result: bool, declared_lost_count: int
+) -> None:
     """Download the record of a finished election."""
     entries = run_until_terminated(
-        export_record(manifest, output_directory, include_result=not without_result)
+        export_record(
+            manifest,
+            output_directory,
+            include_result=not without_result,
+            declared_lost_count=declared_lost_count,
+        )
     )
     if entries:
-        holders = sorted({holder for entry in entries for holder in entry.holders})
         click.echo(
-            "Warning: no reachable server has the evidence of "
-            f"{format_count(len(entries), 'subtotal')}, so their ballots cannot be verified. "
-            "If one of these servers is stopped and has its disk, start it and export again, "
-            "into a new directory: "
-            f"{', '.join(manifest.servers[holder].name for holder in holders)}",
+            f"Warning: the evidence of {format_count(len(entries), 'subtotal')} is declared lost, "
+            "so their ballots cannot be verified.",
             err=True,
         )
     click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")

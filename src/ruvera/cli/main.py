@@ -23,6 +23,7 @@ COMMANDS = {
     "export": "ruvera.cli.export:export_election",
     "keys": "ruvera.cli.keys:keys_group",
     "manifest": "ruvera.cli.manifest:manifest_group",
+    "mirror": "ruvera.cli.mirror:run_mirror",
     "roll": "ruvera.cli.roll:roll_group",
     "verify": "ruvera.cli.audit:verify_election",
     "init": "ruvera.cli.server:initialize_server",

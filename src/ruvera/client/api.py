@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -52,6 +52,7 @@ MAX_RESPONSE_BYTES = 64 * 2**20
 # No line of a record is longer.
 MAX_EVIDENCE_BYTES = 4 * 2**20
 _MAX_ERROR_BYTES = 2**16
+_MAX_QUOTED_FAILURE_COUNT = 3
 _STATUS_PATH = "/v1/status"
 # A query with a small response reaches 255 servers within DEFAULT_TIMEOUT_S.
 _QUERY_BATCH_FACTOR = 2
@@ -67,7 +68,16 @@ class ApiError(RuveraError):
 
 
 class MissingEvidenceError(ApiError, UnreachableError):
-    """The servers agree that they reach no copy of a subtotal's evidence."""
+    """The servers agree that they obtained no copy of a subtotal's evidence.
+
+    `silent_servers` are the unverified indexes of those that did not answer their searches.
+    """
+
+    def __init__(
+        self, status: int, code: str, message: str, silent_servers: Iterable[int] = ()
+    ) -> None:
+        super().__init__(status, code, message)
+        self.silent_servers = set(silent_servers)
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,6 +96,7 @@ class _Responders:
 
     names: set[str] = field(default_factory=set)
     refusal_counts: Counter[str] = field(default_factory=Counter)
+    silent_servers: set[int] = field(default_factory=set)
 
 
 class ApiClient:
@@ -393,6 +404,7 @@ class ApiClient:
     ) -> T:
         """Return the response of a server that is not among `responders`, and add it to them."""
         queried_names: set[str] = set()
+        failures: list[str] = []
 
         async def query_server(server: ServerInfo) -> tuple[ServerInfo, T]:
             queried_names.add(server.name)
@@ -401,6 +413,10 @@ class ApiClient:
             except ApiError as error:
                 responders.names.add(server.name)
                 responders.refusal_counts[error.code] += 1
+                if isinstance(error, MissingEvidenceError):
+                    # One malicious server must not hide that another was silent.
+                    responders.silent_servers.update(error.silent_servers)
+                    error.silent_servers = responders.silent_servers
                 if responders.refusal_counts[error.code] >= self.required_agreement_count:
                     raise
                 raise ConnectionError(f"server {server.name}: {error}") from error
@@ -408,6 +424,13 @@ class ApiClient:
                 raise ConnectionError(_describe_connect_error(server, error)) from error
             except (aiohttp.ClientError, VerificationError, ConnectionError, UnicodeError) as error:
                 raise ConnectionError(f"server {server.name}: {error}") from error
+
+        async def record_failure(server: ServerInfo) -> tuple[ServerInfo, T]:
+            try:
+                return await query_server(server)
+            except ConnectionError as error:
+                failures.append(str(error))
+                raise
 
         async def discard_response(response: tuple[ServerInfo, T]) -> None:
             if discard is not None:
@@ -417,10 +440,10 @@ class ApiClient:
         try:
             async with asyncio.timeout(self._timeout_s):
                 server, value = await run_hedged(
-                    servers, query_server, discard_response, batch_factor=batch_factor
+                    servers, record_failure, discard_response, batch_factor=batch_factor
                 )
         except TimeoutError:
-            raise UnreachableError(f"no server answered within {self._timeout_s:g} s") from None
+            raise UnreachableError(_describe_timeout(self._timeout_s, failures)) from None
         except UnreachableError as error:
             if not responders.names or isinstance(error, MissingEvidenceError):
                 raise
@@ -457,7 +480,7 @@ class ApiClient:
         body = _decode_json(await _read_body(response, _MAX_ERROR_BYTES), ErrorResponse)
         message = remove_control_characters(body.message)
         if body.error == "evidence_unreachable":
-            raise MissingEvidenceError(status, body.error, message)
+            raise MissingEvidenceError(status, body.error, message, body.silent_servers)
         if status >= HTTPStatus.INTERNAL_SERVER_ERROR or status == HTTPStatus.TOO_MANY_REQUESTS:
             raise ConnectionError(message)
         raise ApiError(status, body.error, message)
@@ -468,6 +491,13 @@ def verify_result(manifest: Manifest, result: ResultResponse) -> None:
     expected = build_result(manifest, result.tally, result.member_count)
     if result != msgspec.structs.replace(result, **msgspec.structs.asdict(expected)):
         raise VerificationError("the result does not follow from the manifest and counts")
+
+
+def _describe_timeout(timeout_s: float, failures: list[str]) -> str:
+    if not failures:
+        return f"no server answered within {timeout_s:g} s"
+    causes = "; ".join(failures[-_MAX_QUOTED_FAILURE_COUNT:])
+    return f"no valid response arrived within {timeout_s:g} s; last failures: {causes}"
 
 
 def _describe_connect_error(server: ServerInfo, error: aiohttp.ClientConnectorError) -> str:

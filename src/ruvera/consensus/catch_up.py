@@ -114,7 +114,7 @@ class CatchUp:
             all_records, tree = log.read_records(first_index, max_end_index), log.tree
         else:  # A malicious leader could otherwise hide a lock from a recovery.
             all_records, tree = log.read_locked_slice(first_index, max_end_index)
-        records = tuple(_limit_bytes(all_records, request.max_bytes))
+        records = tuple(limit_record_bytes(all_records, request.max_bytes))
         end_index = first_index + len(records)
         proof = tree.prove_slice(first_index, end_index, request.end_index)
         verdict_proof, verified = None, log.checkpoint
@@ -265,7 +265,8 @@ def is_full_slice(reply: FetchReply) -> bool:
     return len(records) >= MAX_FETCH_ENTRIES or byte_count >= reply.request.max_bytes
 
 
-def _limit_bytes(records: list[LogRecord], max_bytes: int) -> list[LogRecord]:
+def limit_record_bytes(records: list[LogRecord], max_bytes: int) -> list[LogRecord]:
+    """Return the leading `records`, up to the one that reaches `max_bytes`."""
     byte_count = 0
     for record_count, record in enumerate(records, 1):
         byte_count += len(record.payload) + len(record.verdict)

@@ -29,6 +29,7 @@ from ruvera.consensus.messages import (
     LogRecord,
     OfferSent,
 )
+from ruvera.consensus.mirror_offers import MirrorOffers
 from ruvera.consensus.offer_table import Branch, OfferTable, Target
 from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.consensus.safety import Prefix
@@ -74,6 +75,7 @@ class LockTransfer:
 
     def __init__(self, context: ReplicaContext, on_log_changed: Callable[[], None]) -> None:
         self.offers = OfferTable(context)
+        self.mirror_offers = MirrorOffers(context, self.offers)
         self._context = context
         self._on_log_changed = on_log_changed
         self._has_latest_branch = False
@@ -89,8 +91,9 @@ class LockTransfer:
 
     @property
     def is_pending(self) -> bool:
-        """Whether this server has yet to fetch what a peer offers."""
-        return self.offers.target is not None or self.offers.is_waiting_for_replay
+        """Whether this server has yet to fetch what a peer or a mirror offers."""
+        is_peer_pending = self.offers.target is not None or self.offers.is_waiting_for_replay
+        return is_peer_pending or self.mirror_offers.is_pending
 
     def may_follow_leader(self) -> bool:
         """Return False until a consenting server has first fetched the latest offered branch."""
@@ -105,6 +108,8 @@ class LockTransfer:
     def describe_blocker(self) -> str | None:
         """Name the holder and the number of the entries that this server waits for, if any."""
         context, target = self._context, self.offers.target
+        if (target is None or self.offers.is_target_lost) and self.mirror_offers.is_pending:
+            return self.mirror_offers.describe_blocker()
         if target is None or (
             self.offers.is_target_lost and not context.safety.has_recovery_consent
         ):
@@ -151,8 +156,9 @@ class LockTransfer:
             and (item := commit.checkpoint).size > log.committed_size
             and log.has_prefix(item.size, item.root)
         ):
-            self._adopt_certificate(item)
+            self.adopt_certificate(item)
         self.offers.start()
+        self.mirror_offers.start()
 
     def handle_tick(self) -> None:
         """Poll the peers while this server has no leader, or consents to a recovery."""
@@ -164,6 +170,7 @@ class LockTransfer:
             self._requests.clear()
             self._progress.clear()
             self.offers.clear_offers()
+            self.mirror_offers.clear_offers()
         if now_s < self._next_poll_s:
             return
         self._next_poll_s += POLL_INTERVAL_S
@@ -201,7 +208,7 @@ class LockTransfer:
     def handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
         """Merge a slice, and request the next. An unusable reply counts as lost."""
         context, request = self._context, self._requests.get(sender)
-        if request is None or reply.request != request.message or not self._may_change_log():
+        if request is None or reply.request != request.message or not self.may_change_log():
             return
         if not reply.records:
             return  # The source's log has changed since its offer.
@@ -223,7 +230,8 @@ class LockTransfer:
             self._merge_slice(target, reply, is_connected)
             self._continue_transfer(sender)
 
-    def _may_change_log(self) -> bool:
+    def may_change_log(self) -> bool:
+        """Return whether the peers have had time to offer, and no leader changes the log."""
         context = self._context
         return self._poll_count > INITIAL_POLL_COUNT and not (
             context.has_leader or context.log.is_backlogged or self.offers.is_waiting_for_replay
@@ -231,6 +239,7 @@ class LockTransfer:
 
     def _build_request(self) -> LockRequest:
         requires_offer = self._context.safety.has_recovery_consent and self.offers.is_target_lost
+        requires_offer |= self.mirror_offers.find_missing_commit() is not None
         return replace(build_lock_request(self._context), requires_offer=requires_offer)
 
     def _poll_peers(self) -> None:
@@ -246,6 +255,7 @@ class LockTransfer:
         for source, item in self._requests.items():
             context.runtime.send(source, FetchProbe(item.sent_at_s))
         offers.count_poll()
+        self.mirror_offers.count_poll()
         self._continue_transfer()
         if offers.target is not None and offers.is_contradicting(offers.target):
             proof_request = CommitProofRequest(context.log.committed_size)
@@ -258,15 +268,15 @@ class LockTransfer:
         """Return the current target, or else the expired ones, whose holders may have returned."""
         offers = self.offers
         targets = [offers.target] if offers.target else offers.list_expired_targets()
-        return [t for t in targets if self._may_change_log() and not offers.is_contradicting(t)]
+        return [t for t in targets if self.may_change_log() and not offers.is_contradicting(t)]
 
     def _continue_transfer(self, source: int | None = None) -> None:
         """Adopt the targets that this log holds, and request the next, preferably from `source`."""
         context, log, offers = self._context, self._context.log, self.offers
-        if offers.is_target_lost and self._may_change_log():
+        if offers.is_target_lost and self.may_change_log():
             self._restore_excerpts()
         previous_target = None
-        while (target := offers.target) and target != previous_target and self._may_change_log():
+        while (target := offers.target) and target != previous_target and self.may_change_log():
             previous_target, lock = target, target.lock
             if offers.is_contradicting(target):
                 return
@@ -279,9 +289,9 @@ class LockTransfer:
                 elif not self._requests and (sources := offers.list_sources(target)):
                     self._request_slice(target, context.runtime.rng.choice(sources))
                 return
-            self._adopt_certificate(lock.certificate)
+            self.adopt_certificate(lock.certificate)
             offers.select_target()
-        if offers.target is None and self._may_change_log():
+        if offers.target is None and self.may_change_log():
             self._restore_excerpts()
 
     def _restore_excerpts(self) -> None:
@@ -290,11 +300,12 @@ class LockTransfer:
         for excerpt in self._excerpts if self._context.safety.has_recovery_consent else ():
             if log.committed_size < excerpt.required_size and excerpt.extends_log(log):
                 logger.info("restoring %d entries with the key directory", excerpt.checkpoint.size)
-                self._replace_records(excerpt.first_index, excerpt.records)
-                self._adopt_certificate(excerpt.checkpoint)
+                self.replace_records(excerpt.first_index, excerpt.records)
+                self.adopt_certificate(excerpt.checkpoint)
                 self.offers.select_target()
 
-    def _replace_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
+    def replace_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
+        """Make the verified `records` the entries from `first_index` on."""
         context, log = self._context, self._context.log
         known_count = log.count_known_records(first_index, records)
         if known_count < len(records):
@@ -362,17 +373,18 @@ class LockTransfer:
             self.offers.record_contradiction(target)
         else:
             context.enter_term(target.lock.term)
-            self._replace_records(first_index, records)
+            self.replace_records(first_index, records)
             progress.prefix = Prefix(end_index, log.get_root(end_index))
             if end_index > progress.max_size:
                 progress.max_size = end_index
                 self.offers.record_progress(target)
             checkpoint = reply.checkpoint
             if checkpoint is not None and log.committed_size < checkpoint.size <= end_index:
-                self._adopt_certificate(checkpoint)
+                self.adopt_certificate(checkpoint)
         self.offers.select_target()
 
-    def _adopt_certificate(self, certificate: Checkpoint) -> None:
+    def adopt_certificate(self, certificate: Checkpoint) -> None:
+        """Lock and commit the entries of the verified `certificate`."""
         self._on_log_changed()
         self._context.enter_term(certificate.term)
         self._context.adopt_certificate(certificate)

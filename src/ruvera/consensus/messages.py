@@ -81,7 +81,8 @@ class VoterStatus(Record, frozen=True):
     # Its data directory was rolled back or is another server's, so `has_data` is false.
     has_old_data: bool = False
     is_initialized_late: bool = False
-    # Its log has the close that it signed, or its operator has given up all unavailable commits.
+    # Its log has the close that it signed, a mirror has restored its recorded commit, or its
+    # operator has given up all unavailable commits.
     may_recover_without_data: bool = False
 
     @property
@@ -354,7 +355,7 @@ class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
     recovery_count: Index = 0
     offer_digest: bytes = b""
     lost_offer: OfferSent | None = None
-    # The sender lacks a recorded commit, and must learn that the receiver lacks it too.
+    # The sender lacks a recorded or mirrored commit, and must learn that the receiver lacks it too.
     requires_offer: bool = False
 
 

@@ -146,6 +146,10 @@ class OfferTable:
         counts = self._answered_poll_counts
         return [peer for peer in self._context.peers if counts[peer] < ADOPTION_POLL_COUNT]
 
+    def list_commits(self) -> list[ProvedCommit]:
+        """Return every commit that a peer or a key directory has proved."""
+        return [target.commit for target in self._targets.values() if target.commit is not None]
+
     def list_expired_targets(self) -> list[Target]:
         """Return the missing prefixes for which this server no longer waits."""
         return [t for key, t in self._list_missing_targets().items() if self._has_expired(key)]

@@ -46,6 +46,7 @@ from ruvera.consensus.messages import (
     VoteRequest,
     WritePending,
 )
+from ruvera.consensus.mirror_transfer import MirrorTransfer
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
 from ruvera.consensus.quorum import (
     count_required_servers,
@@ -103,6 +104,7 @@ class Replica:
         self._catch_up = CatchUp(context, self._follower)
         self._fork_detector = ForkDetector(context)
         self._view_change = ViewChange(context, self._become_leader)
+        self.mirror_transfer = MirrorTransfer(context, self._view_change.lock_transfer)
         self._commit_recorder = CommitRecorder(context)
         self._barrier = ReadBarrier(context)
         endorser = Endorser(context)

@@ -24,6 +24,7 @@ _SNAPSHOT_KEY = b"ledger/snapshot"
 _PROVENANCE_KEY = b"ledger/provenance"
 _MISSING_COMMIT_KEY = b"ledger/missing-commit"
 _DISCARD_CONSENT_KEY = b"ledger/discard-consent"
+_MIRROR_TOKENS_KEY = b"ledger/mirror-tokens"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
 
@@ -61,8 +62,15 @@ class Provenance(Record, frozen=True):
     is_initialized_late: bool = False
 
 
+class MirrorTokens(Record, frozen=True):
+    """The mirrors for whose checkpoints a cold start waits."""
+
+    tokens: tuple[Bytes32, ...] = ()
+
+
 _PROVENANCE_DECODER = Decoder[Provenance](Provenance, "provenance")
 _MISSING_COMMIT_DECODER = Decoder[ProvedCommit | None](ProvedCommit | None, "missing commit")
+_MIRROR_TOKENS_DECODER = Decoder[MirrorTokens](MirrorTokens, "mirror tokens")
 _LOCK_DECODER = Decoder[StoredLock](StoredLock, "lock")
 _METADATA_DECODER = Decoder[Metadata](Metadata, "ledger metadata")
 _RECORD_DECODER = Decoder[LogRecord](LogRecord, "log record")
@@ -184,6 +192,16 @@ class LedgerStore:
         """Replace the value of `read_discard_consent`."""
         self._operations.append(Put(Table.METADATA, _DISCARD_CONSENT_KEY, bytes([has_consent])))
 
+    def read_mirror_tokens(self) -> tuple[bytes, ...]:
+        """Return the value of the last `write_mirror_tokens`, or no tokens."""
+        stored = self._read_row(_MIRROR_TOKENS_DECODER, _MIRROR_TOKENS_KEY, "the mirror tokens")
+        return (stored or MirrorTokens()).tokens
+
+    def write_mirror_tokens(self, tokens: Sequence[bytes]) -> None:
+        """Replace the tokens of the mirrors that have contacted this server."""
+        row = _encode_row(Table.METADATA, _MIRROR_TOKENS_KEY, MirrorTokens(tuple(tokens)))
+        self._operations.append(row)
+
     def read_records(self, first_index: int, limit: int) -> list[LogRecord]:
         """Return up to `limit` consecutive durable records from `first_index` on."""
         records = []
@@ -230,6 +248,17 @@ class LedgerStore:
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
         self._operations.append(_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint))
+
+    def truncate_checkpoints(self, size: int) -> None:
+        """Delete the latest checkpoint, and each one of over `size` entries. Only a mirror may."""
+        count = 0
+        while (checkpoint := self.read_checkpoint(count)) and checkpoint.size <= size:
+            count += 1
+        first_key = _CHECKPOINT_PREFIX + _encode_index(count)
+        self._operations += [
+            DeleteRange(Table.METADATA, first_key, _CHECKPOINT_PREFIX + b"\xff" * _INDEX_SIZE),
+            DeleteRange(Table.METADATA, _LATEST_CHECKPOINT_KEY, _LATEST_CHECKPOINT_KEY),
+        ]
 
     def read_snapshot(self) -> tuple[int, bytes]:
         """Return the unverified arguments of the last `write_snapshot`, or a size of 0."""

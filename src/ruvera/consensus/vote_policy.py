@@ -62,7 +62,9 @@ class VotePolicy:
             is_fetching_lock=is_fetching,
             has_old_data=context.provenance.has_old_data,
             is_initialized_late=safety.is_initialized_late,
-            may_recover_without_data=context.has_signed_close or safety.may_discard_commits,
+            may_recover_without_data=context.has_signed_close
+            or safety.may_discard_commits
+            or self._transfer.mirror_offers.has_restored_log,
         )
 
     def has_vote_budget(self, candidate: int) -> bool:

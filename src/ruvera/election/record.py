@@ -67,7 +67,7 @@ class MissingEvidenceTimeout:
         self._deadlines_s: dict[bytes, float] = {}
 
     def should_retry(self, cluster_id: bytes) -> bool:
-        """Return False once the evidence counts as lost. The first call starts its timeout."""
+        """Return False once the wait has ended. The first call starts its timeout."""
         now_s = time.monotonic()
         return now_s < self._deadlines_s.setdefault(cluster_id, now_s + MISSING_EVIDENCE_WAIT_S)
 

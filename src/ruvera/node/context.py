@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.group import Point
 from ruvera.election.electorate import Electorate
+from ruvera.election.entries import SubtotalCommitted, decode_entry, decode_verdict
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
@@ -51,3 +52,11 @@ class NodeContext:
     def may_count_ballots(self) -> bool:
         """Whether no recovery may have dropped the revocation of an open cluster's member."""
         return self.state.unconfirmed_recovery is None and not self.state.is_officer_waived
+
+    def read_subtotal_entry(self, ledger_index: int | None) -> SubtotalCommitted | None:
+        """Return the entry at `ledger_index` if it is a committed and accepted subtotal."""
+        if ledger_index is None or ledger_index >= self.replica.committed_size:
+            return None
+        ((payload, verdict),) = self.replica.read_entries(ledger_index, 1)
+        entry = decode_entry(payload) if decode_verdict(verdict).is_accepted else None
+        return entry if isinstance(entry, SubtotalCommitted) else None

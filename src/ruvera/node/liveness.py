@@ -74,16 +74,20 @@ class LivenessMonitor:
         """Call `listener(sender)` for each Pong."""
         self._pong_listeners.append(listener)
 
+    def get_pong_age_s(self, server: int) -> float:
+        """Return the time since `server` last answered a ping, or infinity."""
+        return self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
+
     def probe_server(self, server: int) -> None:
         """Test the link to `server`. Call it, however often, while a reply is overdue."""
-        age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
+        age_s = self.get_pong_age_s(server)
         if server not in self._unanswered_counts and age_s >= PEER_TIMEOUT_S:
             self._unanswered_counts[server] = 0
             self._runtime.send(server, Ping())
 
     def is_responsive(self, server: int) -> bool:
         """Return whether `server`, which the caller keeps probing, is live and answers."""
-        age_s = self._runtime.get_monotonic_s() - self._pong_times_s.get(server, -inf)
+        age_s = self.get_pong_age_s(server)
         return age_s < FAILURE_DETECTION_S and server in self._replica.live_servers
 
     def is_link_broken(self, server: int) -> bool:

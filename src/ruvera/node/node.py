@@ -24,6 +24,7 @@ from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.omission_watch import OmissionWatch
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.mirror_service import MirrorService
 from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
 
@@ -56,6 +57,7 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
+        self.mirror_service = MirrorService(context, self.evidence_repair)
         rosters = RosterCache(context, RosterStore(context))
         self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
         self.lobby = Lobby(

@@ -32,6 +32,10 @@ class ConnectionPool:
         """Stop tracking `transport`, if the pool has it."""
         self._transports.pop(transport, None)
 
+    def mark_progress(self, transport: asyncio.Transport) -> None:
+        """Evict the idle `transport` last."""
+        self._move_to_end(transport, is_busy=False)
+
     @contextmanager
     def mark_busy(self, transport: asyncio.Transport | None) -> Iterator[None]:
         """Evict idle transports before `transport` for the duration of the context."""

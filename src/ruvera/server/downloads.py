@@ -18,8 +18,6 @@ logger = logging.getLogger(__name__)
 
 MAX_EVIDENCE_FETCHES = 512
 CHUNK_BYTES = 256 * 2**10
-# Clients mark evidence as lost after this error code, so a timeout must not have it.
-_MISSING_EVIDENCE_CODE = "evidence_unreachable"
 
 
 class EvidenceReader:
@@ -55,13 +53,11 @@ class EvidenceReader:
         return evidence
 
     def _build_search_error(self, search: Search) -> ApiError:
-        cluster_id, servers = search.cluster_id.hex(), self._node.context.manifest.servers
-        if silent_servers := self._node.evidence.list_silent_servers(search):
-            names = ", ".join(servers[index].name for index in silent_servers)
-            message = f"the request for the evidence of cluster {cluster_id} timed out on {names}"
-            return ApiError(503, "busy", message)
-        message = f"no holder of cluster {cluster_id} is reachable"
-        return ApiError(503, _MISSING_EVIDENCE_CODE, message)
+        servers, silent_servers = self._node.context.manifest.servers, search.list_silent_servers()
+        message = f"no server sent the evidence of cluster {search.cluster_id.hex()}"
+        if silent_servers:
+            message += f"; it timed out on {', '.join(servers[i].name for i in silent_servers)}"
+        return ApiError(503, "evidence_unreachable", message, tuple(silent_servers))
 
 
 class NodeRecordSource:
@@ -77,18 +73,13 @@ class NodeRecordSource:
         return self._replica.read_entries(first_index, limit)
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
-        """Return the evidence of `entry`, which is empty if it is lost, or raise ApiError."""
+        """Return the evidence of `entry`, or raise ApiError. Only an export declares a loss."""
         while True:
             try:
                 return await self._evidence_reader.fetch_evidence(entry)
-            except ApiError as error:
-                # Without a quorum, this server may be the one that is partitioned.
-                if not self._replica.is_live:
-                    raise
+            except ApiError:
                 if not self._evidence_timeout.should_retry(entry.subtotal.cluster_id):
-                    if error.code != _MISSING_EVIDENCE_CODE:
-                        raise
-                    return b""
+                    raise
             await asyncio.sleep(PEER_TIMEOUT_S)
 
 

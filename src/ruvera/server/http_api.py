@@ -37,6 +37,7 @@ from ruvera.server.downloads import (
     NodeRecordSource,
     create_range_download,
 )
+from ruvera.server.mirror_api import MirrorHandlers
 from ruvera.server.officer_api import OfficerHandlers
 from ruvera.server.reader_budget import BUDGET_KEY, ReaderBudget
 from ruvera.server.responses import (
@@ -92,6 +93,7 @@ def create_application(
     application.add_routes(
         CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
     )
+    application.add_routes(MirrorHandlers(node, reader).list_routes())
     return application
 
 
@@ -189,7 +191,7 @@ class _Handlers:
         if context.state.get_cluster_end_index(bytes.fromhex(cluster_id)) is None:
             await self._reader.fetch_voter_state()
         end_index = context.state.get_cluster_end_index(bytes.fromhex(cluster_id))
-        entry = None if end_index is None else views.read_subtotal_entry(context, end_index)
+        entry = context.read_subtotal_entry(end_index)
         if entry is None:
             raise ApiError(404, "no_subtotal", f"no subtotal is stored for cluster {cluster_id}")
         evidence = await self._evidence_reader.fetch_evidence(entry)

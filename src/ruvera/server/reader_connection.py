@@ -30,6 +30,9 @@ class ReaderConnection(asyncio.Protocol):
         self._buffer = b""
         self._forwarded_size = 0
         self._body_size = 0
+        # What remains of an admitted large body, which bypasses `_buffer`.
+        self._streamed_size = 0
+        self._upload_pool: ConnectionPool | None = None
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -47,6 +50,10 @@ class ReaderConnection(asyncio.Protocol):
         self._http_protocol.resume_writing()
 
     def data_received(self, data: bytes) -> None:
+        if self._upload_pool is not None and (body := data[: self._streamed_size]):
+            data, self._streamed_size = data[len(body) :], self._streamed_size - len(body)
+            self._upload_pool.mark_progress(self._transport)
+            self._http_protocol.data_received(body)
         if len(self._buffer) + len(data) > MAX_REQUEST_BYTES:
             self._transport.abort()
         else:
@@ -74,12 +81,30 @@ class ReaderConnection(asyncio.Protocol):
             self._body_size = 0
             self._forward_request()
 
-    def _forward_request(self) -> None:
+    async def read_large_body(self, request: web.BaseRequest, pool: ConnectionPool) -> bytes:
+        """Return a body of any size. A full `pool` evicts the upload that has stalled longest."""
+        received_size = self._forwarded_size - self._find_body_offset()
+        self._streamed_size, self._body_size = self._body_size - received_size, received_size
+        self._upload_pool = pool
+        pool.add_transport(self._transport)
+        try:
+            if "Expect" in request.headers:
+                self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            return await request.content.read()
+        finally:
+            self._upload_pool = None
+            pool.remove_transport(self._transport)
+
+    def _find_body_offset(self) -> int:
+        """Return the size of the current request's header, or 0 if that is incomplete."""
         buffer = self._buffer
         # Empty lines may precede a request.
         header_end = buffer.find(HEADER_TERMINATOR, len(buffer) - len(buffer.lstrip(b"\r\n")))
-        request_end = header_end + len(HEADER_TERMINATOR) + self._body_size
-        if header_end >= 0 and (data := buffer[self._forwarded_size : request_end]):
+        return header_end + len(HEADER_TERMINATOR) if header_end >= 0 else 0
+
+    def _forward_request(self) -> None:
+        offset = self._find_body_offset()
+        if offset and (data := self._buffer[self._forwarded_size : offset + self._body_size]):
             self._forwarded_size += len(data)
             self._http_protocol.data_received(data)
 
@@ -97,6 +122,14 @@ def create_request(
     except ValueError:  # The target has an invalid host.
         protocol.force_close()
         raise asyncio.CancelledError from None
+
+
+async def read_large_body(request: web.BaseRequest, pool: ConnectionPool) -> bytes:
+    """Return the body of `request`, whose Content-Length the caller has checked."""
+    connection = request.transport and request.transport.get_protocol()
+    if not isinstance(connection, ReaderConnection):
+        raise ConnectionResetError("the reader has disconnected")
+    return await connection.read_large_body(request, pool)
 
 
 async def dispatch_request(handler: RequestHandler, request: web.BaseRequest) -> web.StreamResponse:

@@ -19,8 +19,11 @@ _INTEGER_PATTERN = re.compile(r"[0-9]{1,10}")
 class ApiError(RuveraError):
     """A refused request, with its HTTP status and a stable code."""
 
-    def __init__(self, status: int, code: str, message: str) -> None:
+    def __init__(
+        self, status: int, code: str, message: str, silent_servers: tuple[int, ...] = ()
+    ) -> None:
         super().__init__(message)
+        self.silent_servers = silent_servers
         self.status = status
         self.code = code
 
@@ -53,7 +56,8 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
             return web.Response(status=204, headers={"Access-Control-Allow-Headers": "*"})
         return await handler(request)
     except ApiError as error:
-        response = build_json_response(ErrorResponse(error.code, str(error)), error.status)
+        body = ErrorResponse(error.code, str(error), error.silent_servers)
+        response = build_json_response(body, error.status)
         if error.status == 503:
             response.headers["Retry-After"] = str(RETRY_AFTER_S)
     except web.HTTPError as error:

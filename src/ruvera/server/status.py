@@ -195,8 +195,8 @@ class StatusBuilder:
         # Several holders miss the same subtotal, so their counts cannot be added.
         if count := max([len(self._node.evidence_repair.missing_clusters), *missing_counts]):
             message = (
-                f"no live server has the evidence of at least {format_count(count, 'subtotal')}; "
-                "start the servers that are down with their disks, or the record will lack it"
+                f"no server has sent the evidence of at least {format_count(count, 'subtotal')}; "
+                "start a mirror, or the servers that are down with their disks"
             )
             yield Condition("evidence_missing", message)
         yield from self._find_certificate_warnings([item for item in servers if item.is_live])

@@ -6,7 +6,6 @@ from ruvera.api.responses import (
     StoredSubtotal,
     SubtotalPage,
 )
-from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.errors import InvariantError
 from ruvera.node.context import NodeContext
 
@@ -44,15 +43,8 @@ def build_subtotal_page(context: NodeContext, start: int, limit: int) -> Subtota
     return SubtotalPage(subtotals, len(ledger_indexes), next_start)
 
 
-def read_subtotal_entry(context: NodeContext, ledger_index: int) -> SubtotalCommitted | None:
-    """Return the committed entry at `ledger_index`, or None if it has another type."""
-    ((payload, _),) = context.replica.read_entries(ledger_index, 1)
-    entry = decode_entry(payload)
-    return entry if isinstance(entry, SubtotalCommitted) else None
-
-
 def _build_stored_subtotal(context: NodeContext, ledger_index: int) -> StoredSubtotal:
-    entry = read_subtotal_entry(context, ledger_index)
+    entry = context.read_subtotal_entry(ledger_index)
     if entry is None:
         raise InvariantError(f"ledger entry {ledger_index} is not a subtotal")
     subtotal = entry.subtotal

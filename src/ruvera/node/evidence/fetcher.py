@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from math import inf
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.node.context import NodeContext
@@ -13,9 +12,6 @@ from ruvera.protocol.evidence import encode_evidence, has_committed_digests
 
 REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 MAX_SEARCH_COUNT = 4096
-# A server on a congested link leaves the live servers at intervals. It counts as down only once
-# it has answered no request for this time, and has not been live.
-CONTACT_TIMEOUT_S = 30.0
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +33,10 @@ class Search:
     # The servers that were asked and have not answered. Each may answer once, however late.
     pending_servers: set[int] = field(default_factory=set)
 
+    def list_silent_servers(self) -> list[int]:
+        """Return the servers that have not answered, or that MAX_SEARCH_COUNT left unasked."""
+        return sorted(self.pending_servers.union(self.candidates, self.fallback_servers))
+
 
 class EvidenceFetcher:
     """Runs a bounded number of searches. Callbacks never run inside the call that starts one."""
@@ -46,27 +46,17 @@ class EvidenceFetcher:
         self._searches: dict[bytes, list[Search]] = {}
         self._search_count = 0
         self._holders = HolderDirectory(context.manifest)
-        # By server: when it was first asked since it last answered or was seen live.
-        self._first_request_times_s: dict[int, float] = {}
-        # By committed cluster that `fetch` has not found, and server: when it last denied a copy.
-        self._denial_times_s: dict[bytes, dict[int, float]] = {}
         context.runtime.subscribe(EvidenceResponse, self._handle_response)
-        context.liveness.subscribe_pongs(self._record_contact)
 
     def fetch(self, entry: SubtotalCommitted, callback: Callable[[bytes | None], None]) -> Search:
-        """Call `callback` with the evidence of `entry`, or with None if no server sent it in time.
-
-        None means that no running server has a copy only if `list_silent_servers` is then empty.
-        """
+        """Call `callback` with the evidence of `entry`, or with None if no server sent it."""
         context, subtotal = self._context, entry.subtotal
-        self._denial_times_s.setdefault(subtotal.cluster_id, {})
 
         def accept_response(response: EvidenceResponse) -> bool:
             if response.draft is None or response.completion is None:
                 return False
             if not has_committed_digests(entry, response.draft, response.completion):
                 return False
-            self._denial_times_s.pop(subtotal.cluster_id, None)
             callback(encode_evidence(response.draft, response.completion))
             return True
 
@@ -104,27 +94,6 @@ class EvidenceFetcher:
         self._search_count += 1
         self._ask_next_candidate(search)
 
-    def list_silent_servers(self, search: Search) -> list[int]:
-        """Return the running servers that may have a copy for `search`.
-
-        They have neither answered it, nor denied having a copy within CONTACT_TIMEOUT_S.
-        """
-        context = self._context
-        self._record_contact(context.runtime.server_index)
-        if context.replica.is_live:
-            for server in (*context.replica.live_servers, *context.replica.lagging_servers):
-                self._record_contact(server)
-        oldest_s = context.runtime.get_monotonic_s() - CONTACT_TIMEOUT_S
-        # A search that exceeded MAX_SEARCH_COUNT has asked no server.
-        servers = search.pending_servers.union(search.candidates, search.fallback_servers)
-        denial_times_s = self._denial_times_s.get(search.cluster_id, {})
-        servers -= {server for server, time_s in denial_times_s.items() if time_s > oldest_s}
-        times_s = self._first_request_times_s
-        return sorted(server for server in servers if times_s.get(server, inf) > oldest_s)
-
-    def _record_contact(self, server: int) -> None:
-        self._first_request_times_s.pop(server, None)
-
     def _ask_next_candidate(self, search: Search) -> None:
         if search.candidates:
             servers = {search.candidates.pop(0)}
@@ -145,15 +114,10 @@ class EvidenceFetcher:
         search.pending_servers |= servers
         request = EvidenceRequest(search.cluster_id, search.draft_digest, search.completion_digest)
         for server in sorted(servers):
-            self._first_request_times_s.setdefault(server, self._context.runtime.get_monotonic_s())
             self._context.runtime.send(server, request)
         self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
 
     def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
-        self._record_contact(sender)
-        if (denial_times_s := self._denial_times_s.get(response.cluster_id)) is not None:
-            now_s = self._context.runtime.get_monotonic_s()
-            denial_times_s[sender] = -inf if response.is_complete else now_s
         for search in list(self._searches.get(response.cluster_id, ())):
             if sender not in search.pending_servers:
                 continue

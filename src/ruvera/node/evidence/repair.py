@@ -2,16 +2,17 @@
 
 import logging
 
-from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
+from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
-from ruvera.protocol.evidence import decode_evidence
+from ruvera.protocol.evidence import decode_evidence, has_committed_digests
+from ruvera.protocol.evidence_table import build_evidence_writes
 from ruvera.runtime import call_periodically
 
 logger = logging.getLogger(__name__)
@@ -26,14 +27,16 @@ HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
 # A server that is live for less, as in a crash loop, does not restart that timeout.
 MIN_UPTIME_S = HOLDER_LOSS_TIMEOUT_S / 3
 RESCAN_DELAY_S = ROUND_TIMEOUT_S / 2
+# Bounds the mirrors' copies that wait for the disk.
+MAX_UNSTORED_COUNT = 4 * MAX_CONCURRENT_FETCH_COUNT
 
 
 class EvidenceRepair:
     """Scans the subtotals after each start, a server's loss, and a failed or skipped fetch.
 
     `is_restored` becomes true once a scan has fetched each of this server's copies that a live
-    server has. `missing_clusters` are those that every running server has answered that it lacks.
-    Later scans try them again.
+    server has. `missing_clusters` are those that no server sent in their last search. That is no
+    proof of a loss: later scans try them again, and mirrors supply them.
     """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
@@ -54,8 +57,6 @@ class EvidenceRepair:
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
-        # The missing clusters, and those whose last fetch timed out. Only scans retry them.
-        self._failed_clusters: set[bytes] = set()
         self._fetch_limit = ConcurrencyLimit(MAX_CONCURRENT_FETCH_COUNT)
         self._is_scan_successful = False
         # On the runtime's clock, and None while the ledger is live.
@@ -66,6 +67,16 @@ class EvidenceRepair:
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
+
+    def restore_copy(self, cluster_id: bytes, draft: bytes, completion: bytes) -> None:
+        """Store a mirror's evidence if it is missing, and has the digests in the ledger."""
+        context, fetching_clusters = self._context, self._fetching_clusters
+        is_due = cluster_id in self.missing_clusters and cluster_id not in fetching_clusters
+        if is_due and len(fetching_clusters) < MAX_UNSTORED_COUNT:
+            entry = context.read_subtotal_entry(context.state.get_cluster_end_index(cluster_id))
+            if entry is not None and has_committed_digests(entry, draft, completion):
+                fetching_clusters.add(cluster_id)
+                self._store_copy(cluster_id, draft, completion)
 
     def _handle_tick(self) -> None:
         now_s, context = self._clock.get_time_s(), self._context
@@ -131,7 +142,7 @@ class EvidenceRepair:
         if (
             sender != context.runtime.server_index
             or index is None
-            or message.cluster_id in self._failed_clusters
+            or message.cluster_id in self.missing_clusters
         ):
             return
         if len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT:
@@ -157,7 +168,7 @@ class EvidenceRepair:
                 lost_servers.add(server)
         if lost_servers - self._lost_servers:
             self._schedule_scan(now_s)
-        if self._failed_clusters and self._lost_servers - lost_servers:
+        if self.missing_clusters and self._lost_servers - lost_servers:
             # The server that has returned may have the last copy.
             self.is_restored = self._is_scan_successful = False
             self._scan_times_s = [now_s, *self._scan_times_s[-1:]]
@@ -178,17 +189,18 @@ class EvidenceRepair:
 
     def _repair_subtotal(self, index: int) -> None:
         context = self._context
-        entry = decode_entry(context.replica.read_entries(index, 1)[0][0])
-        if not isinstance(entry, SubtotalCommitted):
+        if (entry := context.read_subtotal_entry(index)) is None:
             return
         if not self._is_holder(index, entry):
-            self._clear_failure(entry.subtotal.cluster_id)
+            self.missing_clusters.discard(entry.subtotal.cluster_id)
             return
         subtotal = entry.subtotal
         stored = read_evidence(
             context.storage, subtotal.cluster_id, subtotal.draft_digest, entry.completion_digest
         )
-        if not stored.is_complete and subtotal.cluster_id not in self._fetching_clusters:
+        if stored.is_complete:
+            self.missing_clusters.discard(subtotal.cluster_id)
+        elif subtotal.cluster_id not in self._fetching_clusters:
             self._fetch_copy(entry)
 
     def _fetch_copy(self, entry: SubtotalCommitted) -> None:
@@ -203,29 +215,29 @@ class EvidenceRepair:
                 self._record_failure(search)
                 return
             self._fetch_limit.record_download(context.runtime.get_monotonic_s() <= due_s)
-            self._clear_failure(cluster_id)
             parts = decode_evidence(evidence)
-            writes = build_evidence_writes(cluster_id, parts.draft, parts.completion)
-            context.storage.write(writes, lambda: self._fetching_clusters.remove(cluster_id))
+            self._store_copy(cluster_id, parts.draft, parts.completion)
 
         self._fetching_clusters.add(cluster_id)
         search = self._fetcher.fetch(entry, store_copy)
 
-    def _clear_failure(self, cluster_id: bytes) -> None:
-        self._failed_clusters.discard(cluster_id)
+    def _store_copy(self, cluster_id: bytes, draft: bytes, completion: bytes) -> None:
         self.missing_clusters.discard(cluster_id)
+        writes = build_evidence_writes(cluster_id, draft, completion)
+        self._context.storage.write(writes, lambda: self._fetching_clusters.remove(cluster_id))
 
     def _record_failure(self, search: Search) -> None:
         cluster_id = search.cluster_id
-        if cluster_id not in self._failed_clusters:
+        if cluster_id not in self.missing_clusters:
             logger.warning("no server sent the evidence of cluster %s", cluster_id.hex())
-        self._failed_clusters.add(cluster_id)
-        if silent_servers := self._fetcher.list_silent_servers(search):
-            self.missing_clusters.discard(cluster_id)
-        else:
-            self.missing_clusters.add(cluster_id)
+        self.missing_clusters.add(cluster_id)
         self._fetching_clusters.remove(cluster_id)
         # A silent server may have the last copy, so its disk must not be replaced.
-        if silent_servers or not search.pending_servers <= self._lost_servers:
+        if not all(map(self._is_down, search.list_silent_servers())):
             self._is_scan_successful = False
         self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
+
+    def _is_down(self, server: int) -> bool:
+        """A server on a congested link is not live either, but it answers pings."""
+        pong_age_s = self._context.liveness.get_pong_age_s(server)
+        return server in self._lost_servers and pong_age_s >= HOLDER_LOSS_TIMEOUT_S

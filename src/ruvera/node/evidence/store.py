@@ -19,7 +19,7 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.node.evidence.copies import build_evidence_writes, read_evidence
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.messages import (
     AttestationCopy,
     EvidenceMissing,
@@ -29,6 +29,7 @@ from ruvera.node.evidence.messages import (
 )
 from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
+from ruvera.protocol.evidence_table import build_evidence_writes
 from ruvera.protocol.roster import find_join_key
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import DeleteRange, Put, Table

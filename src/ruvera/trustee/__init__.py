@@ -1,0 +1,1 @@
+"""Processes outside the tally servers that connect to them: the mirror."""

@@ -1,0 +1,99 @@
+"""Offers a mirror's copy to every server, and uploads what a server lacks."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from ruvera.api.evidence_batches import collect_batch, read_cluster_evidence
+from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
+from ruvera.consensus.mirror_slices import build_slice
+from ruvera.crypto.hashing import hash_fields
+from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.runtime import Storage
+from ruvera.trustee.ledger_copy import LedgerCopy
+from ruvera.trustee.network import MirrorNetwork
+
+logger = logging.getLogger(__name__)
+
+# A restarted server waits 15 s, which covers this interval, a timeout and a retry.
+IDLE_INTERVAL_S = 5.0
+RETRY_INTERVAL_S = 1.0
+UPLOAD_SLICE_BYTES = 256 * 2**10
+
+
+class ServerRepair:
+    """Each server has its own task, so that none delays another's."""
+
+    def __init__(
+        self, manifest: Manifest, ledger: LedgerCopy, storage: Storage, network: MirrorNetwork
+    ) -> None:
+        # The servers that answered the last request, and so know that this mirror exists.
+        self.reachable_servers: set[str] = set()
+        self._manifest = manifest
+        self._ledger = ledger
+        self._storage = storage
+        self._network = network
+        # One of this many servers is honest, and the others fetch the entries from it.
+        self._ledger_slots = asyncio.Semaphore(manifest.fault_limit + 1)
+
+    async def serve_forever(self) -> None:
+        """Answer the servers' demands until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for server in self._manifest.servers:
+                tasks.create_task(self._serve_server(server))
+
+    async def _serve_server(self, server: ServerInfo) -> None:
+        token = hash_fields("mirror-token", self._ledger.metadata.secret, server.name.encode())
+        while True:
+            try:
+                demand = await self._network.fetch_demand(server, token)
+            except OSError:
+                self.reachable_servers.discard(server.name)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+                continue
+            self.reachable_servers.add(server.name)
+            is_needed = demand.needs_checkpoint or demand.cluster_ids
+            with suppress(OSError):  # Also if `server` no longer needs an upload.
+                if demand.needs_checkpoint:
+                    await self._upload_ledger(server, token)
+                await self._upload_evidence(server, token, demand)
+            await asyncio.sleep(RETRY_INTERVAL_S if is_needed else IDLE_INTERVAL_S)
+
+    async def _upload_ledger(self, server: ServerInfo, token: bytes) -> None:
+        """Show the checkpoint, and then send the entries that are demanded."""
+        log = self._ledger.log
+        offer = self._build_offer(token)
+        if (await self._network.send_upload(server, offer)).first_index is None:
+            return
+        async with self._ledger_slots:
+            # `server` may have fetched entries from its peers meanwhile.
+            start, min_start = (await self._network.send_upload(server, offer)).first_index, 0
+            while start is not None and min_start <= start < log.committed_size:
+                logger.info("uploading the entries from %d on to server %s", start, server.name)
+                item = build_slice(log, start, UPLOAD_SLICE_BYTES)
+                min_start = start + 1 if item is None else item.end_index
+                demand = await self._network.send_upload(server, MirrorUpload(token, item))
+                start = demand.first_index
+
+    async def _upload_evidence(
+        self, server: ServerInfo, token: bytes, demand: MirrorDemand
+    ) -> None:
+        """Send each demanded copy once. An offer of the ledger that is due comes first."""
+        sent_ids: set[bytes] = set()
+        while evidence := collect_batch(
+            read_cluster_evidence(self._storage, cluster_id)
+            for cluster_id in demand.cluster_ids
+            if cluster_id not in sent_ids
+        ):
+            logger.info("uploading the evidence of %d clusters to %s", len(evidence), server.name)
+            sent_ids.update(item.cluster_id for item in evidence)
+            demand = await self._network.send_upload(server, self._build_offer(token, evidence))
+            if demand.needs_checkpoint:
+                return
+
+    def _build_offer(
+        self, token: bytes, evidence: tuple[ClusterEvidence, ...] = ()
+    ) -> MirrorUpload:
+        """Return an upload with the checkpoint and its last entry."""
+        log = self._ledger.log
+        return MirrorUpload(token, build_slice(log, log.committed_size), evidence)

@@ -1,0 +1,124 @@
+"""Servers restore from a mirror what all of them have lost. Times are virtual."""
+
+import pytest
+
+from ruvera.consensus.mirror_offers import MIRROR_WAIT_S
+from ruvera.protocol.evidence import verify_evidence
+from tests.node.test_evidence_store import fetch_evidence
+from tests.simulation.mirrors import SimulatedMirror
+from tests.simulation.violations import ViolationError
+from tests.trustee.support import (
+    BALLOT_COUNT,
+    Snapshot,
+    cast_ballots,
+    crash_servers,
+    measure_start_s,
+    recover_servers,
+    roll_back_silently,
+    start_servers,
+)
+
+
+def verify_subtotals(election, expected_ballot_count):
+    """Require those ballots in the ledger, and valid evidence on the servers."""
+    assert election.get_state().ballot_count == expected_ballot_count
+    election.world.run_for(10)
+    key, electorate = election.fetch_election_key(), election.configuration.electorate
+    for entry in election.ledger.subtotals:
+        evidence = fetch_evidence(election, 0, entry)
+        verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)
+    assert not any(node.evidence_repair.missing_clusters for node in election.list_honest_nodes())
+
+
+@pytest.mark.parametrize("slice_bytes", [1, 2**18])
+def test_snapshots_of_all_machines_lose_nothing(election, mirror, monkeypatch, slice_bytes):
+    monkeypatch.setattr("ruvera.trustee.server_repair.UPLOAD_SLICE_BYTES", slice_bytes)
+    snapshot = Snapshot(election)
+    cast_ballots(election)
+    snapshot.restore_servers(with_keys=True)
+    assert measure_start_s(election) < 20
+    assert not election.get_state().recoveries
+    cast_ballots(election)
+    verify_subtotals(election, 2 * BALLOT_COUNT)
+    mirror.wait_until_current()
+
+
+def test_recovery_keeps_commits_that_no_server_holds(election, mirror):
+    snapshot = Snapshot(election)
+    cast_ballots(election)
+    snapshot.restore_servers(with_keys=False)
+    recover_servers(election)
+    verify_subtotals(election, BALLOT_COUNT)
+    mirror.wait_until_current()
+    assert not mirror.mirror.get_status().dropped_entry_count
+
+
+@pytest.mark.parametrize("indexes", [range(5), range(4)])
+def test_key_directories_and_a_mirror_restore_the_election(election, mirror, indexes):
+    cast_ballots(election)
+    crash_servers(election)
+    for host in election.world.hosts:
+        host.wipe_disk()
+    recover_servers(election, indexes)
+    cast_ballots(election)
+    election.world.run_for(60)
+    verify_subtotals(election, 2 * BALLOT_COUNT)
+
+
+def test_outdated_mirror_does_not_replace_the_decision_to_discard_commits(election, mirror):
+    cast_ballots(election)
+    mirror.crash()
+    cast_ballots(election)
+    crash_servers(election)
+    for host in election.world.hosts:
+        host.wipe_disk()
+    mirror.start()
+    with pytest.raises(ViolationError, match="discard-unavailable-commits"):
+        recover_servers(election)
+    recover_servers(election, may_discard_commits=True)
+    # Only what is newer than every mirror is lost.
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+def test_start_waits_for_the_mirror_that_is_ahead(election, mirror):
+    with SimulatedMirror(election.world, election.manifest) as old_mirror:
+        old_mirror.wait_until_current()
+        election.world.run_for(1)
+        snapshot = Snapshot(election)
+        old_mirror.crash()
+        cast_ballots(election)
+        mirror.crash()
+        snapshot.restore_servers(with_keys=True)
+        old_mirror.start()
+        start_servers(election)
+        election.world.run_for(MIRROR_WAIT_S - 2)
+        assert "mirrors' checkpoints" in election.list_honest_nodes()[0].describe_blockers()[0]
+        mirror.start()
+        election.wait_until_open()
+    verify_subtotals(election, BALLOT_COUNT)
+
+
+def test_start_is_delayed_only_by_a_mirror_that_does_not_answer(election):
+    crash_servers(election)
+    assert measure_start_s(election) < 4
+    with SimulatedMirror(election.world, election.manifest) as mirror:
+        mirror.wait_until_current()
+        election.world.run_for(1)
+        crash_servers(election)
+        assert measure_start_s(election) < 8
+    crash_servers(election)
+    assert MIRROR_WAIT_S < measure_start_s(election) < MIRROR_WAIT_S + 4
+    election.crash_server(0)
+    assert measure_start_s(election) < 4
+
+
+def test_snapshot_from_before_any_mirror_waits_for_none_and_is_reported(election):
+    snapshot = Snapshot(election)
+    with SimulatedMirror(election.world, election.manifest) as mirror:
+        cast_ballots(election)
+        mirror.network.unreachable_servers = set(range(5))
+        start_s = election.world.now_s
+        roll_back_silently(election, snapshot)
+        assert election.world.now_s - start_s < 4
+        mirror.network.unreachable_servers = set()
+        election.wait_until(lambda: election.get_state().reported_digests, 30, "report")
