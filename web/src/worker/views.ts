@@ -1,7 +1,7 @@
 /** What the worker tells the page to show. */
 
 import { bytesToHex } from "../bytes.ts";
-import { StorageError } from "../client/state-store.ts";
+import { StorageError } from "../client/row-log.ts";
 import type { CastProgress } from "../client/voter.ts";
 import { type CodeDefect, InvalidCodeError } from "../election/credentials.ts";
 import { encodeReceipt, type Receipt, type ReceiptDetails } from "../election/receipt.ts";

@@ -1,6 +1,5 @@
 /** The exposure count that the page states after a replaced code and after a receipt. */
 
-import { encode } from "@msgpack/msgpack";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import {
@@ -9,6 +8,7 @@ import {
   openDevice,
   prependWorkerSource,
   readStoredStates,
+  replaceStoredState,
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
@@ -22,14 +22,7 @@ async function storeExposureCount(page: Page, link: string, exposureCount: numbe
   const [state] = await readStoredStates(page);
   await page.goto("about:blank");
   await page.goto(election.siteUrl);
-  await page.evaluate(`new Promise((resolve) => {
-    indexedDB.open("ruvera").onsuccess = ({ target }) => {
-      const transaction = target.result.transaction("devices", "readwrite");
-      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: exposureCount }).join()});
-      transaction.objectStore("devices").openCursor().onsuccess = (event) => event.target.result.update({ state: { data } });
-      transaction.oncomplete = () => resolve();
-    };
-  })`);
+  await replaceStoredState(page, { ...(state as object), exposure_count: exposureCount });
 }
 
 test("a replaced code's exposure count applies to the new code, and to no other member", async () => {

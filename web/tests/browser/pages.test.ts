@@ -18,6 +18,7 @@ import {
   pressKeys,
   readStoredStates,
   reviewChoice,
+  waitForGateway,
   waitForHeading,
   waitForPhase,
 } from "../support/browser.ts";
@@ -279,13 +280,53 @@ describe("voter page", () => {
     const page = await openDevice(browser);
     await reviewChoice(page, election.allocateVoter().link, 0);
     await getItem(page.workers(), 0).evaluate(() => {
-      IDBObjectStore.prototype.put = () => {
+      IDBObjectStore.prototype.add = () => {
         throw new DOMException("disk full", "QuotaExceededError");
       };
     });
     await clickButton(page, "Cast my ballot");
     await waitForHeading(page, "This browser cannot store data");
     await checkScreen(page, "storage");
+  });
+
+  test("an aborted transaction does not end the cast", async () => {
+    const page = await openDevice(browser);
+    await reviewChoice(page, election.allocateVoter().link, 0);
+    await getItem(page.workers(), 0).evaluate(`{
+      const { commit } = IDBTransaction.prototype;
+      IDBTransaction.prototype.commit = function () {
+        if (this.mode !== "readwrite") return commit.call(this);
+        IDBTransaction.prototype.commit = commit;
+        this.abort();
+      };
+    }`);
+    const gatewayUrl = waitForGateway(page);
+    await clickButton(page, "Cast my ballot");
+    await gatewayUrl;
+    await waitForHeading(page, "Your ballot is not saved yet");
+  });
+
+  test("a tab that freezes inside a write does not block another tab", async () => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await reviewChoice(page, voter.link, 0);
+    const isFrozen = page.waitForEvent("console", (message) => message.text() === "frozen");
+    await getItem(page.workers(), 0).evaluate(`{
+      const { addEventListener } = IDBRequest.prototype;
+      IDBRequest.prototype.addEventListener = function (type, listener) {
+        if (type !== "success" || this.transaction?.mode !== "readwrite")
+          return addEventListener.call(this, type, listener);
+        addEventListener.call(this, type, () => {
+          console.log("frozen");
+          for (;;);
+        });
+      };
+    }`);
+    await clickButton(page, "Cast my ballot");
+    await isFrozen;
+    const secondTab = await page.context().newPage();
+    await secondTab.goto(voter.link);
+    await clickButton(secondTab, "Continue in this tab");
+    await secondTab.getByRole("radio").first().waitFor();
   });
 
   test("stalled storage is reported, and no join is sent", async () => {

@@ -1,6 +1,5 @@
 /** What one member leaves for the next, on the built site over HTTPS with the back/forward cache. */
 
-import { encode } from "@msgpack/msgpack";
 import type { Page } from "playwright-core";
 import { expect, test } from "vitest";
 import {
@@ -14,6 +13,7 @@ import {
   overrideSiteData,
   prependWorkerSource,
   readStoredStates,
+  replaceStoredState,
   reviewChoice,
   trackConnections,
   waitForHeading,
@@ -280,14 +280,7 @@ test("an uncounted member's exposure count survives the next member", async () =
   const { page, firstVoter, secondVoter } = await openSite();
   await reviewChoice(page, firstVoter.link, 1);
   const [state] = await readStoredStates(page);
-  await page.evaluate(`new Promise((resolve) => {
-    indexedDB.open("ruvera").onsuccess = ({ target }) => {
-      const transaction = target.result.transaction("devices", "readwrite");
-      const data = Uint8Array.of(${encode({ ...(state as object), exposure_count: 2 }).join()});
-      transaction.objectStore("devices").openCursor().onsuccess = (event) => event.target.result.update({ state: { data } });
-      transaction.oncomplete = () => resolve();
-    };
-  })`);
+  await replaceStoredState(page, { ...(state as object), exposure_count: 2 });
   await page.goto(secondVoter.link);
   await page.getByText(`Code ending in ${secondVoter.code.slice(-4)}`).waitFor();
   await clickButton(page, "Use a different code");

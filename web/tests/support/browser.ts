@@ -2,7 +2,7 @@
 
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { decode } from "@msgpack/msgpack";
+import { decode, encode } from "@msgpack/msgpack";
 import axe from "axe-core";
 import {
   type Browser,
@@ -139,18 +139,27 @@ export async function readStoredStates(page: Page): Promise<unknown[]> {
           resolve(request.result);
         };
       });
-    const database = await awaitRequest(indexedDB.open("ruvera"));
-    const rows = await awaitRequest(
-      database
-        .transaction("devices")
-        .objectStore("devices")
-        .getAll(IDBKeyRange.upperBound("sum-count/")),
-    );
-    return rows.map(
-      (row: { state: { data: Uint8Array } | null }) => row.state && [...row.state.data],
+    const database = await awaitRequest(indexedDB.open("ruvera-2"));
+    const index = database.transaction("revisions").objectStore("revisions").index("key");
+    const revisions = await awaitRequest(index.getAll(IDBKeyRange.upperBound("sum-count/")));
+    return revisions.map(({ row }: { row?: { state: { data: Uint8Array } | null } }) =>
+      row?.state ? [...row.state.data] : null,
     );
   });
   return states.map((state) => state && decode(state));
+}
+
+/** Replaces the only device state in the IndexedDB of `page`. */
+export async function replaceStoredState(page: Page, state: object): Promise<void> {
+  await page.evaluate(`new Promise((resolve) => {
+    indexedDB.open("ruvera-2").onsuccess = ({ target }) => {
+      const transaction = target.result.transaction("revisions", "readwrite");
+      const row = { state: { data: Uint8Array.of(${encode(state).join()}) } };
+      transaction.objectStore("revisions").index("key").openCursor().onsuccess = ({ target }) =>
+        target.result.update({ ...target.result.value, row });
+      transaction.oncomplete = () => resolve();
+    };
+  })`);
 }
 
 /** Runs `source` at the start of every worker of `page`. */

@@ -1,9 +1,9 @@
 import "fake-indexeddb/auto";
-import { openDB } from "idb";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
 import { GatewayLink } from "../../src/client/gateway-link.ts";
+import { listRowKeys, readRow, updateRow } from "../../src/client/row-log.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
 import type { Server } from "../../src/election/manifest.ts";
@@ -181,17 +181,22 @@ test("StateStore refuses a write from a superseded tab", async () => {
   expect((await second.claim())?.data).toEqual(Uint8Array.of(1));
 });
 
+test("concurrent updates of a row lose none, and a deletion leaves no key", async () => {
+  const incrementRow = (key: string) => updateRow<number>(key, (count = 0) => count + 1);
+  await Promise.all([..."0001011010"].map(incrementRow));
+  expect([await readRow("0"), await readRow("1")]).toEqual([6, 4]);
+  await updateRow("0", () => undefined);
+  expect(await listRowKeys("1")).toEqual(["1"]);
+});
+
 test("StateStore returns the intact copy of a damaged state", async () => {
   const store = new StateStore("damaged");
   await store.claim();
   await store.save(Uint8Array.of(1));
-  const database = await openDB("ruvera");
-  const { state } = (await database.get("devices", "damaged")) as { state: object };
-  const damageState = (changes: object) =>
-    database.put("devices", { state: { ...state, ...changes } }, "damaged");
-  await damageState({ data: Uint8Array.of(2) });
+  await updateRow<{ state: object }>("damaged", (row) => ({
+    state: { ...row?.state, data: Uint8Array.of(2) },
+  }));
   expect((await store.claim())?.data).toEqual(Uint8Array.of(1));
-  database.close();
 });
 
 test("ElectionContext never returns a coefficient twice", () => {
@@ -205,9 +210,7 @@ test("ElectionContext never returns a coefficient twice", () => {
 test("StateStore returns no bytes if both copies are damaged", async () => {
   const store = new StateStore("destroyed");
   await store.claim();
-  const database = await openDB("ruvera");
   const state = { data: Uint8Array.of(2), copy: Uint8Array.of(3), checksum: new Uint8Array(32) };
-  await database.put("devices", { state }, "destroyed");
-  database.close();
+  await updateRow("destroyed", () => ({ state }));
   expect((await store.claim())?.data).toHaveLength(0);
 });

@@ -1,14 +1,10 @@
 import "fake-indexeddb/auto";
-import { deleteDB, openDB } from "idb";
+import { deleteDB } from "idb";
 import { afterEach, expect, test, vi } from "vitest";
 import { bytesToHex } from "../../src/bytes.ts";
 import { ExposureHistory } from "../../src/client/exposure-history.ts";
-import {
-  listStateKeys,
-  StateStore,
-  StorageError,
-  SUM_COUNT_KEY_PREFIX,
-} from "../../src/client/state-store.ts";
+import { DATABASE_NAME, StorageError, updateRow } from "../../src/client/row-log.ts";
+import { listStateKeys, StateStore, SUM_COUNT_KEY_PREFIX } from "../../src/client/state-store.ts";
 import { hashFields } from "../../src/crypto/hashing.ts";
 import {
   createDeviceState,
@@ -24,7 +20,7 @@ const KEY_PREFIX = bytesToHex(manifest.digest);
 afterEach(async () => {
   vi.restoreAllMocks();
   vi.unstubAllGlobals();
-  await deleteDB("ruvera");
+  await deleteDB(DATABASE_NAME);
 });
 
 async function saveOtherState(data: Uint8Array): Promise<void> {
@@ -63,12 +59,9 @@ test("a damaged state under another code exposes nobody else", async () => {
 });
 
 test("a damaged sum count yields the strictest exposure count", async () => {
-  await getExposureCount(); // Creates the database.
   const tag = hashFields("sum-count-key", credential.voterIndex, manifest.digest);
   const state = { data: Uint8Array.of(0), copy: Uint8Array.of(1) };
-  const database = await openDB("ruvera");
-  await database.put("devices", { state }, SUM_COUNT_KEY_PREFIX + bytesToHex(tag));
-  database.close();
+  await updateRow(SUM_COUNT_KEY_PREFIX + bytesToHex(tag), () => ({ state }));
   expect(await getExposureCount()).toBe(2);
 });
 
@@ -82,13 +75,10 @@ test("a replaced code's damaged state yields the strictest exposure count", asyn
 test("a failed read of a replaced code's state does not reset the exposure count", async () => {
   await saveOtherState(getDeviceVector("proposal").state);
   // eslint-disable-next-line @typescript-eslint/unbound-method
-  const { get } = IDBObjectStore.prototype;
-  vi.spyOn(IDBObjectStore.prototype, "get").mockImplementation(function (
-    this: IDBObjectStore,
-    key,
-  ) {
+  const { getAll } = IDBIndex.prototype;
+  vi.spyOn(IDBIndex.prototype, "getAll").mockImplementation(function (this: IDBIndex, key) {
     if (key === `${KEY_PREFIX}/other`) throw new DOMException("read failed", "UnknownError");
-    return get.call(this, key);
+    return getAll.call(this, key);
   });
   await expect(getExposureCount()).rejects.toThrow(StorageError);
 });

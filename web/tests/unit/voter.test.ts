@@ -7,7 +7,7 @@ import { getItem } from "../../src/arrays.ts";
 import { bytesToHex } from "../../src/bytes.ts";
 import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
-import { StorageError } from "../../src/client/state-store.ts";
+import { StorageError } from "../../src/client/row-log.ts";
 import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
