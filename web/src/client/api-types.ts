@@ -10,7 +10,7 @@ const Region = z.object({
       name: z.string(),
       is_live: z.boolean(),
       is_certificate_expired: z.boolean(),
-      // Release 0.3.0 lacks this field.
+      certificate_defect: z.optional(z.nullable(z.string())),
       is_certificate_not_yet_valid: z.optional(z.boolean()),
     }),
   ),
@@ -22,6 +22,7 @@ const Conduct = z.object({
   closes_at_s: z.number(),
   grace_ended_at_s: z.nullable(z.number()),
   grace_ballot_count: z.nullable(Index),
+  is_officer_waived: z.boolean(),
   amendment_counts: z.record(z.string(), Index),
 });
 export type Conduct = z.output<typeof Conduct>;

@@ -1,4 +1,4 @@
-import { Fact } from "../ui/layout.tsx";
+import { Fact, Notice } from "../ui/layout.tsx";
 import { formatCount, formatDateTime, translate } from "../ui/translation.ts";
 import type { Conduct } from "../client/api-types.ts";
 
@@ -19,6 +19,12 @@ export function ConductCard({
   return (
     <section class="card">
       <h2>{translate("conduct.title")}</h2>
+      {recoveryCount > 0 && <p>{translate("conduct.recovery_text")}</p>}
+      {conduct.is_officer_waived && grace_ended_at_s !== null && (
+        <Notice tone="warning" icon="warning">
+          {translate("certificate.officer_waived")}
+        </Notice>
+      )}
       <dl class="conduct">
         {kinds.map((kind) => (
           <Fact key={kind} label={translate(`conduct.${kind}`)}>

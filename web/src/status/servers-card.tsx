@@ -3,9 +3,10 @@ import { translate } from "../ui/translation.ts";
 import type { Region, Status } from "../client/api-types.ts";
 import type { ElectionState } from "./snapshot.ts";
 
-/** A browser cannot connect to a live server whose certificate has expired or is not yet valid. */
+/** A browser cannot connect to a live server whose certificate it rejects. */
 function isOnline(server: Region["servers"][number]): boolean {
-  return server.is_live && !server.is_certificate_expired && !server.is_certificate_not_yet_valid;
+  const isOutOfDate = server.is_certificate_expired || server.is_certificate_not_yet_valid;
+  return server.is_live && !isOutOfDate && !server.certificate_defect;
 }
 
 /** Returns the message that compares the live servers with `requiredCount`, if one is true. */

@@ -41,6 +41,11 @@ export function isAwaitingOfficer({ blocker_details }: Status): boolean {
   return blocker_details.some(({ code }) => code === "awaiting_officer");
 }
 
+/** Returns whether the officer may still restore an extension that a recovery has dropped. */
+export function isExtensionRestorable(status: Status): boolean {
+  return isAwaitingOfficer(status) && !status.is_officer_waived;
+}
+
 /** Returns false if the server may lack ballots or an extension that others have. */
 export function isCurrent({ live }: Snapshot): boolean {
   return !live || isStatusCurrent(live.status);

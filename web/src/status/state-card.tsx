@@ -10,6 +10,7 @@ import {
   getGraceEndS,
   isAwaitingOfficer,
   isCurrent,
+  isExtensionRestorable,
   type Snapshot,
 } from "./snapshot.ts";
 
@@ -35,6 +36,9 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
   const state = failure ?? (snapshot ? getElectionState(snapshot) : "loading");
   const advice = getAdvice(state, snapshot?.live?.status);
   const isStale = snapshot !== undefined && !isCurrent(snapshot);
+  const status = snapshot?.live?.status;
+  const isPeriodUnknown =
+    failure !== undefined || isStale || (status && isExtensionRestorable(status));
   const period = {
     start: formatDateTime(manifest.opensAtS, "short"),
     end: formatDateTime(snapshot?.conduct.closes_at_s ?? manifest.closesAtS),
@@ -47,7 +51,7 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
         </p>
         {state !== "loading" && (
           <p class="hint">
-            {translate(failure || isStale ? "status.period_unknown" : "status.period", period)}
+            {translate(isPeriodUnknown ? "status.period_unknown" : "status.period", period)}
           </p>
         )}
       </div>
@@ -78,6 +82,7 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
   switch (state) {
     case "unavailable":
     case "paused":
+      if (status.is_officer_waived) return translate("advice.waived");
       return translate(isAwaitingOfficer(status) ? "advice.recovery" : "advice.outage");
     case "unconfirmed":
       return translate("advice.unconfirmed");

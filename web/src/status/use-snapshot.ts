@@ -58,19 +58,21 @@ async function pollSnapshots(
   signal: AbortSignal,
   onResult: (result: Snapshot | SearchFailure) => void,
 ): Promise<void> {
-  let [delayMs, failureCount, isLive] = [initialDelayMs, 0, false];
+  let [delayMs, failureCount, isLive, mayBeFinal] = [initialDelayMs, 0, false, true];
   for (;;) {
     const isOverdue = await waitUntilDue(delayMs, signal);
     if (signal.aborted) return;
     // The search takes far longer to fail.
     const staleTimer: ReturnType<typeof setTimeout> | undefined =
       isLive && isOverdue ? setTimeout(onResult, OVERDUE_TIMEOUT_MS, "unreachable") : undefined;
-    const result: Snapshot | SearchFailure = isLive
-      ? await fetchLive()
-      : ((await fetchFinalSnapshot()) ?? (await fetchLive(onResult)));
+    // A server that still answers may never learn the result, which the final files then have.
+    const result: Snapshot | SearchFailure =
+      (mayBeFinal ? await fetchFinalSnapshot() : null) ??
+      (await fetchLive(isLive ? undefined : onResult));
     clearTimeout(staleTimer);
     onResult(result);
     isLive = typeof result !== "string";
+    mayBeFinal = typeof result === "string" || !isVotingConfirmed(result);
     let intervalS;
     if (typeof result === "string") {
       intervalS = Math.min(MIN_INTERVAL_S * 2 ** failureCount++, MAX_BACKOFF_S[result]);
@@ -82,6 +84,12 @@ async function pollSnapshots(
     }
     delayMs = 1000 * intervalS * (1 + JITTER_FRACTION * Math.random());
   }
+}
+
+/** Returns whether a quorum and the device's clock agree that the closing time has not passed. */
+function isVotingConfirmed({ live }: Snapshot): boolean {
+  const isBeforeClose = live?.status.period === "open" || live?.status.period === "before_opening";
+  return isBeforeClose && live.status.has_quorum && Date.now() < 1000 * manifest.closesAtS;
 }
 
 /** Returns the interval that the server asks for, or the time until the period changes. */

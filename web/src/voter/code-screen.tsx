@@ -36,7 +36,8 @@ export function CodeScreen({
 }
 
 function PeriodNotice({ period, closesAtS }: Schedule) {
-  if (period === null || period === "open") return null;
+  const { recoveryAdvice } = useContext(SessionContext);
+  if (period === null || period === "open" || recoveryAdvice) return null;
   const time = formatDateTime(period === "before_opening" ? manifest.opensAtS : closesAtS);
   return (
     <Notice tone="warning" icon="clock">

@@ -1,7 +1,7 @@
 import { type ComponentChildren, createContext } from "preact";
 import { useContext, useLayoutEffect, useRef } from "preact/hooks";
 import { Icon, type IconName } from "../ui/icon.tsx";
-import { Fact, siteName, type Tone } from "../ui/layout.tsx";
+import { Fact, Notice, siteName, type Tone } from "../ui/layout.tsx";
 import { Message } from "../ui/message.tsx";
 import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
@@ -38,7 +38,7 @@ interface ScreenProps {
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
 export function Screen({ title, titleLanguage, step, badge, children }: ScreenProps) {
-  const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed } =
+  const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed, recoveryAdvice } =
     useContext(SessionContext);
   const closingTime = isCloseUnconfirmed
     ? translate("status.period_unknown", { start: formatDateTime(manifest.opensAtS) })
@@ -76,6 +76,11 @@ export function Screen({ title, titleLanguage, step, badge, children }: ScreenPr
           {title}
         </h1>
       </div>
+      {isScheduleShown && recoveryAdvice && (
+        <Notice tone="warning" icon="warning">
+          {translate(recoveryAdvice)}
+        </Notice>
+      )}
       {children}
     </section>
   );

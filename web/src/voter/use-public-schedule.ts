@@ -1,6 +1,12 @@
 import { useEffect } from "preact/hooks";
 import { isStatusCurrent } from "../status/schedule.ts";
-import { fetchStatusSnapshot, getGraceEndS, type Snapshot } from "../status/snapshot.ts";
+import {
+  fetchStatusSnapshot,
+  getGraceEndS,
+  isAwaitingOfficer,
+  isExtensionRestorable,
+  type Snapshot,
+} from "../status/snapshot.ts";
 import { type SnapshotSource, useSnapshot } from "../status/use-snapshot.ts";
 import type { Schedule, SessionState } from "../worker/views.ts";
 
@@ -16,8 +22,10 @@ const SOURCE: SnapshotSource = {
 
 export interface PublicSchedule {
   graceEndS: number | null;
-  /** Whether only servers without a quorum, which may lack an extension, report the close. */
+  /** Whether an extension may be missing, after a recovery or on servers without a quorum. */
   isCloseUnconfirmed: boolean;
+  /** Set while no ballot can be saved after a recovery. */
+  recoveryAdvice?: "advice.recovery" | "advice.waived";
 }
 
 /** Calls `onSchedule` with each schedule that the servers report. */
@@ -28,9 +36,12 @@ export function usePublicSchedule(
   const { snapshot } = useSnapshot(SOURCE, getInitialDelayMs(state));
   const status = snapshot?.live?.status;
   const isCloseReported = status?.period === "grace" || status?.period === "closed";
-  const isOutdated = isCloseReported && !isStatusCurrent(status);
+  const isRestorable = status !== undefined && isExtensionRestorable(status);
+  const isOutdated = isCloseReported && (isRestorable || !isStatusCurrent(status));
   const isCloseUnconfirmed =
-    isOutdated && Math.max(status.closes_at_s, status.election_time_s) >= state.schedule.closesAtS;
+    isRestorable ||
+    (isOutdated &&
+      Math.max(status.closes_at_s, status.election_time_s) >= state.schedule.closesAtS);
   useEffect(() => {
     const schedule = snapshot && getSchedule(snapshot);
     // A server that has not caught up knows no extension.
@@ -41,8 +52,11 @@ export function usePublicSchedule(
     state.schedule.period === "grace" &&
     // The snapshot may be from the grace before an extension.
     status.closes_at_s >= state.schedule.closesAtS;
-  const graceEndS = isGrace && !isOutdated ? getGraceEndS(status) : null;
-  return { graceEndS, isCloseUnconfirmed };
+  const graceEndS =
+    isGrace && !isOutdated && !status.is_officer_waived ? getGraceEndS(status) : null;
+  if (!status || !isAwaitingOfficer(status)) return { graceEndS, isCloseUnconfirmed };
+  const recoveryAdvice = isRestorable ? "advice.recovery" : "advice.waived";
+  return { graceEndS, isCloseUnconfirmed, recoveryAdvice };
 }
 
 /** Returns whether `view` follows the schedule. A queued device must not add to the overload. */

@@ -72,6 +72,26 @@ test("the code screen follows the opening, the grace and its end", async () => {
   expect(await page.getByText("Grace period").count()).toBe(0);
 });
 
+test.for([
+  [false, /cannot be confirmed.*until the election officer resumes/s],
+  [true, /Closing time.*without the election officer/s],
+] as const)(
+  "after a recovery, with the officer waived: %s, the page claims no close and no grace",
+  async ([is_officer_waived, expected]) => {
+    const page = await openDevice(browser);
+    const blocker_details = [{ code: "awaiting_officer", required_server_count: null }];
+    const changes = { period: "grace", remaining_grace_s: 60, blocker_details, is_officer_waived };
+    await page.route("**/v1/status", async (route) => {
+      const status = (await (await route.fetch()).json()) as object;
+      await route.fulfill({ json: { ...status, ...changes } });
+    });
+    await page.goto(election.siteUrl);
+    await page.getByText("restored after a fault").waitFor();
+    expect(await page.locator("main").innerText()).toMatch(expected);
+    expect(await page.locator("main").innerText()).not.toMatch(/Voting (has )?closed|grace/i);
+  },
+);
+
 test("the stated end of the grace ignores the answering server's own clock", async () => {
   const page = await openDevice(browser, { timezoneId: "UTC" });
   const { closesAtS } = election;

@@ -334,6 +334,24 @@ test.for([
     /can still cast/,
   ],
   [
+    { blocker_details: [officerBlocker] },
+    "Voting is interrupted",
+    /closing time cannot be confirmed/,
+    /Voting has closed/,
+  ],
+  [
+    { blocker_details: [officerBlocker], is_officer_waived: true },
+    "Voting is interrupted",
+    /without the election officer/,
+    /resumes|cannot be confirmed/,
+  ],
+  [
+    { phase: "closed", recovery_count: 1, is_officer_waived: true, grace_ended_at_s: 1 },
+    "Voting has closed; counting",
+    /may be missing.*Voting never resumed/s,
+    /resumes/,
+  ],
+  [
     { period: "grace", remaining_grace_s: 0 },
     "Voting has closed; last ballots are being saved",
     /last ballots/,
@@ -360,6 +378,13 @@ test.for([
   expect(await page.getByRole("status").textContent()).toBe(label);
   expect(await page.locator("main").innerText()).toMatch(expected);
   expect(await page.locator("main").innerText()).not.toMatch(unexpected);
+});
+
+test("an open page looks for the final files although a server still answers", async () => {
+  const page = await openDevice(browser);
+  await openStatus(page, { phase: "closed", period: "closed", has_quorum: false });
+  await page.getByText("Reported by").waitFor();
+  await page.waitForRequest("**/final/certificate.json");
 });
 
 test("after the closing time, does not keep asking a server that reports no result", async () => {

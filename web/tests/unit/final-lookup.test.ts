@@ -12,6 +12,7 @@ const CERTIFICATE = {
   closes_at_s: manifest.closesAtS,
   grace_ended_at_s: null,
   grace_ballot_count: null,
+  is_officer_waived: false,
   amendment_counts: {},
   recoveries: [],
   result: {
