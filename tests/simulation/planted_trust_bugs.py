@@ -32,7 +32,7 @@ def accept_f_attesters() -> Patch:
 
 
 def commit_with_majority() -> Patch:
-    return patch("ruvera.election.manifest.Manifest.quorum", property(attrgetter("majority")))
+    return patch("ruvera.election.manifest.Manifest.quorum", property(attrgetter("disk_majority")))
 
 
 def keep_censoring_leader() -> Patch:
@@ -45,7 +45,7 @@ def abort_without_consent() -> Patch:
 
 @contextmanager
 def open_with_majority() -> Iterator[None]:
-    compute_quorum = attrgetter("majority")
+    compute_quorum = attrgetter("disk_majority")
     with (
         patch("ruvera.ledger.rules.keys.compute_opening_quorum", compute_quorum),
         patch("ruvera.node.lifecycle.key_generation.compute_opening_quorum", compute_quorum),
