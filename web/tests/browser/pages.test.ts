@@ -291,6 +291,7 @@ describe("voter page", () => {
 
   test("an aborted transaction does not end the cast", async () => {
     const page = await openDevice(browser);
+    const gatewayUrl = waitForGateway(page);
     await reviewChoice(page, election.allocateVoter().link, 0);
     await getItem(page.workers(), 0).evaluate(`{
       const { commit } = IDBTransaction.prototype;
@@ -300,7 +301,6 @@ describe("voter page", () => {
         this.abort();
       };
     }`);
-    const gatewayUrl = waitForGateway(page);
     await clickButton(page, "Cast my ballot");
     await gatewayUrl;
     await waitForHeading(page, "Your ballot is not saved yet");

@@ -183,7 +183,7 @@ test("StateStore refuses a write from a superseded tab", async () => {
 
 test("concurrent updates of a row lose none, and a deletion leaves no key", async () => {
   const incrementRow = (key: string) => updateRow<number>(key, (count = 0) => count + 1);
-  await Promise.all([..."0001011010"].map(incrementRow));
+  await Promise.all(["0", "0", "0", "1", "0", "1", "1", "0", "1", "0"].map(incrementRow));
   expect([await readRow("0"), await readRow("1")]).toEqual([6, 4]);
   await updateRow("0", () => undefined);
   expect(await listRowKeys("1")).toEqual(["1"]);
