@@ -14,6 +14,8 @@ from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.officer_key import compute_member_tag
 from ruvera.client.api import ApiError, UnreachableError
 from ruvera.crypto.signing import SigningKey
+from ruvera.election.credentials import parse_code
+from ruvera.election.roll import Roll
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 from tests.support.amendments import append_amendment
 from tests.support.elections import OFFICER_KEY, create_test_election
@@ -266,11 +268,13 @@ def test_lookup_prints_no_dead_code_after_a_killed_reissue(election):
     assert election.is_working(election.get_code("roll lookup A1"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K76: roll lookup reads no ledger")
-def test_lookup_prints_the_working_code_of_a_second_election_on_the_same_roll(election):
-    election.run_command("amend reissue A1")
-    election.start_election("Second question?")
-    assert election.is_working(election.get_code("roll lookup A1"))
+def test_each_import_has_its_own_election_id(election, run_command):
+    run_command("roll import members.csv --election other --codes codes.csv")
+    other_id = Roll.open(Path("other")).election_id
+    credential = parse_code(election.imported_codes["A1"])
+    public_key = election.ledger.election.roll.get_public_key(credential.voter_index)
+    assert credential.derive_signing_key(election.log.manifest.election_id).public_key == public_key
+    assert credential.derive_signing_key(other_id).public_key != public_key
 
 
 def test_copy_without_the_import_options_does_not_add_a_member_again(election):

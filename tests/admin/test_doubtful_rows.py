@@ -3,12 +3,19 @@ from pathlib import Path
 
 import pytest
 
-from ruvera.admin.member import decode_member
-from ruvera.admin.member_list import ReadOptions, read_member_list
+from ruvera.admin.member_list import ReadOptions, open_member_list
+from ruvera.admin.row_store import decode_row
 
 HEADER = "member_id,name,email\n"
 ROWS = "".join(f"{number},Person {number},p{number}@example.org\n" for number in range(1001, 1011))
 CHECK_COMMAND = "roll check members.csv"
+
+
+def read_members(path):
+    """Return the IDs and the notes of the member list at `path`."""
+    with open_member_list(path, ReadOptions()) as members:
+        rows = [decode_row(item) for _, item in members.iterate_encoded_rows()]
+        return [row.member.member_id for row in rows], members.list_notes()
 
 
 def write_members(last_rows, column="", usual_value=""):
@@ -31,7 +38,7 @@ def write_members(last_rows, column="", usual_value=""):
         ('2001,"1004, PERSON",P1004@example.org', "duplicate"),
         ('2001,"Ann,ann@example.org\n2002,Bo",bo@example.org', "quotes"),
         ('2001,"Ann\n2002,Bo",bo@example.org', "quotes"),
-        ('2001,"Ann\n2002"', "quotes"),
+        ('2001,"Ann\n2002,Bo",', "quotes"),
         ("2001,Ann,ann.example.org", "email"),
         ("2001,Ann,ann@example.org; bo@example.org", "email"),
         ("2001,Ann,ann@example", "email"),
@@ -164,15 +171,10 @@ def test_unusable_report_is_refused(run_command, file_name, text, message):
 
 @pytest.mark.parametrize("suffix", [".0", ".00", ",00"])
 def test_ids_with_a_spreadsheets_decimal_zeros_equal_the_clean_ones(tmp_path, suffix):
-    def read_members(id_suffix):
-        path = tmp_path / "members.csv"
-        rows = "".join(f"{number}{id_suffix};Person {number}\n" for number in range(100, 110))
-        path.write_text("member_id;name\n" + rows)
-        return read_member_list(path, ReadOptions())
-
-    members = read_members(suffix)
-    assert members.encoded_members == read_members("").encoded_members
-    assert members.notes == ["IDs whose number format was removed: 10, the first on line 2"]
+    path, member_ids = tmp_path / "members.csv", list(map(str, range(100, 110)))
+    path.write_text("member_id;name\n" + "".join(f"{item}{suffix};Ana\n" for item in member_ids))
+    note = "IDs whose number format was removed: 10, the first on line 2"
+    assert read_members(path) == (member_ids, [note])
 
 
 @pytest.mark.parametrize("separator", [",", "'", "\u2019"])
@@ -181,15 +183,13 @@ def test_ids_with_a_spreadsheets_digit_groups_equal_the_clean_ones(tmp_path, sep
     numbers, path = [999, 1001, 1_234_567], tmp_path / "members.csv"
     member_ids = [f"{number:_}{suffix}".replace("_", separator) for number in numbers]
     path.write_text("member_id;name\n" + "".join(f"{item};Ana\n" for item in member_ids))
-    members = read_member_list(path, ReadOptions()).encoded_members
-    assert [decode_member(member).member_id for member in members] == list(map(str, numbers))
+    assert read_members(path)[0] == list(map(str, numbers))
 
 
 def test_decimal_zeros_are_kept_beside_ids_with_other_decimals(tmp_path):
     member_ids, path = ["101.0", "101.1", "102.0"], tmp_path / "members.csv"
     path.write_text("\n".join(["member_id", *member_ids]))
-    members = read_member_list(path, ReadOptions()).encoded_members
-    assert [decode_member(member).member_id for member in members] == member_ids
+    assert read_members(path)[0] == member_ids
 
 
 @pytest.mark.parametrize(

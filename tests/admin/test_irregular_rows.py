@@ -1,5 +1,6 @@
 """Total rows and rows with too few cells never change the roll silently."""
 
+import re
 from pathlib import Path
 from random import Random
 
@@ -41,12 +42,14 @@ def test_label_of_a_total_is_doubtful_with_any_number(run_command, column):
     assert "line 2: [non-member] 'Subtotal'" in run_command(CHECK_COMMAND, 1).stderr
 
 
-def test_fragment_after_an_unquoted_line_break_is_doubtful(run_command):
+def test_fragment_after_an_unquoted_line_break_is_refused(run_command):
     rows = [*build_rows(IDS, ",Main St 1,Lund"), *build_rows([1013], ",Main St\n12B,Lund")]
     write_rows(f"{HEADER},address,city", *rows)
     command = f"{CHECK_COMMAND} --eligible all"
-    assert "line 15: [short]" in run_command(command, 1).stderr
-    assert run_command(f"{command} --skip short").stdout.startswith("13 members")
+    error = run_command(command, 1).stderr
+    assert "line 14: 4 cells" in error and "line 15: 2 cells" in error
+    error = run_command(f"{command} --pad-short-rows --expected-count 13", 1).stderr
+    assert "Last member, line 15: ['12B'" in error
 
 
 @pytest.mark.parametrize("suffix", ["", ",city"])
@@ -58,9 +61,9 @@ def test_missing_cell_does_not_change_who_is_eligible(
 ):
     rows = [*build_rows([5], f",,left{suffix}"), *build_rows([6], f",{status}{suffix}")]
     write_rows(f"{HEADER},phone,status{suffix}", *build_rows(IDS, f",555,active{suffix}"), *rows)
-    command = f"{CHECK_COMMAND} --eligible status{condition} --keep shifted"
+    command = f"{CHECK_COMMAND} --eligible status{condition}"
     assert "line 15: " in run_command(command, 1).stderr
-    assert run_command(f"{command} --keep short").stdout.startswith(f"{member_count} members")
+    assert run_command(f"{command} --pad-short-rows").stdout.startswith(f"{member_count} members")
 
 
 @pytest.mark.parametrize(
@@ -72,16 +75,21 @@ def test_missing_cell_does_not_change_who_is_eligible(
         [f"{HEADER},address,note", *build_rows([*IDS, 1013], ',"Main St\nA, B, Lund, Sweden",')],
     ],
 )
-def test_omitted_last_cells_and_postal_addresses_need_no_decision(run_command, rows):
+def test_omitted_last_cells_and_postal_addresses_are_read_with_padding(run_command, rows):
     write_rows(*rows)
-    assert run_command(f"{CHECK_COMMAND} --eligible all").stdout.startswith("13 members")
+    assert run_command(f"{CHECK_COMMAND} --eligible all --pad-short-rows").stdout.startswith(
+        "13 members"
+    )
 
 
 @pytest.mark.parametrize("house", ["", "H1"])
 def test_stray_quotation_marks_do_not_merge_short_rows(run_command, house):
     rows = [*build_rows([5], f',"{house}'), *build_rows([6], f',{house}",moved')]
     write_rows(f"{HEADER},house,note", *rows, *build_rows(IDS, ",H2"))
-    assert "merge lines 2 to 3" in run_command(f"{CHECK_COMMAND} --eligible all", 1).stderr
+    assert (
+        "merge lines 2 to 3"
+        in run_command(f"{CHECK_COMMAND} --eligible all --pad-short-rows", 1).stderr
+    )
 
 
 def test_date_format_with_minutes_for_the_month_is_refused(run_command):
@@ -112,17 +120,17 @@ def test_member_with_the_word_total_hides_no_total_row(run_command, total):
         (HEADER, "{0},Ana\nBerg{0},m{0}@example.org"),
     ],
 )
-def test_unquoted_line_break_in_every_row_is_doubtful(run_command, header, row_format):
+def test_unquoted_line_break_in_every_row_is_refused(run_command, header, row_format):
     write_rows(header, *map(row_format.format, IDS))
     command = f"{CHECK_COMMAND} --eligible all"
-    assert "line 3: [short] it may continue the row above" in run_command(command, 1).stderr
-    assert run_command(f"{command} --skip short").stdout.startswith("12 members")
+    assert re.search(r"line 3: \d cells?, but the header has", run_command(command, 1).stderr)
+    run_command(f"{command} --pad-short-rows --expected-count 12", 1)
 
 
 @pytest.mark.parametrize("other_rows", [[], [f"{item},Eva Ek" for item in SMALL_IDS]])
-def test_unquoted_line_break_just_before_the_address_is_doubtful(run_command, other_rows):
+def test_unquoted_line_break_just_before_the_address_is_refused(run_command, other_rows):
     write_rows(HEADER, "1013,Studio\n54,studio@example.org", *other_rows, *build_rows(IDS))
-    assert "line 3: [short] it may continue the row above" in run_command(CHECK_COMMAND, 1).stderr
+    assert "line 3: 2 cells" in run_command(CHECK_COMMAND, 1).stderr
 
 
 @pytest.mark.parametrize("header", ["member_id,email", HEADER, f"{HEADER},note"])
@@ -131,13 +139,14 @@ def test_members_without_an_address_continue_no_row(run_command, header, seed):
     rng, name = Random(seed), ",Ana Berg" * ("name" in header)
     rows = [f"{item}{name}" + rng.choice(["", f",m{item}@example.org"]) for item in range(100, 140)]
     write_rows(header, *rows)
-    assert run_command(f"{CHECK_COMMAND} --eligible all").stdout.startswith("40 members")
+    assert run_command(f"{CHECK_COMMAND} --eligible all --pad-short-rows").stdout.startswith(
+        "40 members"
+    )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K128: both halves are valid rows")
-def test_line_break_in_the_middle_of_every_row_without_an_address_is_doubtful(run_command):
+def test_line_break_in_the_middle_of_every_row_without_an_address_is_refused(run_command):
     write_rows(HEADER, *(f"{item},Studio\n{item}B," for item in IDS))
-    assert "line 3: [short]" in run_command(CHECK_COMMAND, 1).stderr
+    assert "line 3: 2 cells" in run_command(CHECK_COMMAND, 1).stderr
 
 
 @pytest.mark.parametrize("name", ["Eva Ek", "Total Care AB"])

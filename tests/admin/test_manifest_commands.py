@@ -349,6 +349,19 @@ def test_second_election_on_an_amended_roll_is_refused(run_command, election):
     run_command(command)
 
 
+def test_roll_gets_no_second_manifest_after_the_opening_time(run_command, monkeypatch):
+    run_command(CREATE_COMMAND)
+    opens_at_s = load_manifest(Path("election")).opens_at_s
+    Path("election/manifest.json").unlink()
+    monkeypatch.setattr("ruvera.cli.manifest.time", SimpleNamespace(time=lambda: opens_at_s))
+    assert "one election only" in run_command(CREATE_COMMAND, 1).stderr
+    Path("election/roll-source.json").rename("source.json")
+    assert "needs its own import" in run_command(CREATE_COMMAND, 1).stderr
+    assert not Path("election/manifest.json").exists()
+    Path("source.json").rename("election/roll-source.json")
+    run_command(f"{CREATE_COMMAND} --never-opened")
+
+
 def test_history_of_an_earlier_release_does_not_block_a_new_election(run_command):
     Path(f"amendments-{'0' * 16}.json").write_text(json.dumps({"version": 2, "roll_root": ""}))
     run_command(CREATE_COMMAND)

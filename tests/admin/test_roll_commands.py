@@ -43,7 +43,10 @@ def test_check_prints_the_count_first_and_writes_nothing(run_command):
         MEMBERS.replace("\n", "\n\n,,\n"),
         "Members, March 2030;;\n\n" + MEMBERS.replace(",", ";"),
         MEMBERS.replace("ñ", "n\N{COMBINING TILDE}"),
-        'flat,name,member_id,email\n3,"Muñoz",A1,m@example.org\n4,Wei,A7',
+        'flat,name,member_id,email\n3,"Muñoz",A1,m@example.org\n4,Wei,A7,',
+        MEMBERS.replace("\n", ",\n"),
+        MEMBERS.replace("\n", ",\n", 1),
+        MEMBERS.replace("\n", ",\n").replace(",\n", "\n", 1),
     ],
 )
 def test_formatting_does_not_change_the_members(run_command, text):
@@ -89,7 +92,7 @@ def test_unquoted_comma_before_an_empty_last_cell_is_refused(run_command, ending
         "Sorted by,Email\n\nmember_id,name,email\n1,Ann,a@example.org\n2,Bo,b@example.org\n",
         "name,email,country,contact\nAnn,a@example.org,ID,Email\nBo,b@example.org,SE,Post\n",
         '"Members of 2030\nmember_id,email\n1,a@example.org\n2,b@example.org\n',
-        "member_id,email,office@example.org\n1,a@example.org\n2,b@example.org\n",
+        "member_id,email,office@example.org\n1,a@example.org,\n2,b@example.org,\n",
         "member_id,email\n1,a@example.org,\n2,b@example.org,\n",
     ],
 )
@@ -210,7 +213,8 @@ def test_latin_1_needs_the_encoding_option(run_command):
 @pytest.mark.parametrize("process_count", [1, 2])
 def test_import_issues_one_valid_code_for_each_member(run_command, monkeypatch, process_count):
     monkeypatch.setattr("ruvera.admin.codes.KEYS_PER_TASK", 5)
-    monkeypatch.setattr("ruvera.admin.codes.compute_process_count", lambda _: process_count)
+    for module in ("admin.codes", "admin.codes_index", "election.roll"):
+        monkeypatch.setattr(f"ruvera.{module}.compute_process_count", lambda _: process_count)
     output = run_command(f"{IMPORT_COMMAND} --page-url https://vote.example.org/").stdout
     roll, rows = Roll.open(Path("election")), read_codes()
     assert f"Roll fingerprint: {roll.root.hex()}" in output
@@ -232,7 +236,7 @@ def test_formulas_stay_text_and_can_be_looked_up(run_command):
     run_command(f"{IMPORT_COMMAND} --keep email")
     rows = read_codes()
     assert [list(row.values())[:3] for row in rows] == [
-        ["'-5", "'=1+1", "'@x"],
+        ["-5", "'=1+1", "'@x"],
         ["007", "'+cmd", ""],
     ]
     assert rows[0]["code"] in run_command("roll lookup --codes codes.csv -- -5").stdout
@@ -247,6 +251,21 @@ def test_no_cell_is_a_formula_with_either_separator(run_command, delimiter):
     assert {cell for cell in cells if cell.startswith(tuple("=+-@"))} <= {"+ann@example.org"}
     assert read_codes()[0]["email"] == "+ann@example.org"
     assert "name: Ann;=1+1;x" in run_command("roll lookup 1 --codes codes.csv").stdout
+
+
+@pytest.mark.parametrize(
+    ("cell", "prefix"),
+    [
+        *((item, "") for item in ("+358 40 555 0100", "+1 (555) 010-0100", "+4670123", "-12.50")),
+        *((item, "'") for item in ("+1-555-0100", "+1 +A1", "-1+cmd|x", "+1 2(A1)")),
+    ],
+)
+def test_only_a_number_that_a_spreadsheet_would_compute_gets_an_apostrophe(
+    run_command, cell, prefix
+):
+    write_members(f"member_id,phone\n1,{cell}\n")
+    run_command(f"{IMPORT_COMMAND} --eligible all")
+    assert read_codes()[0]["phone"] == prefix + cell
 
 
 def test_codes_file_keeps_all_input_columns(run_command):
@@ -321,10 +340,10 @@ def test_options_that_would_disclose_codes_are_refused(run_command, options, mes
 
 
 def test_failed_roll_write_leaves_no_codes(run_command, monkeypatch):
-    def fail_write(roll, path):
+    def fail_write(stream, keys, election_id):
         raise OSError("No space left on device")
 
-    monkeypatch.setattr(Roll, "write", fail_write)
+    monkeypatch.setattr("ruvera.admin.codes.write_roll", fail_write)
     assert "No space left" in run_command(IMPORT_COMMAND, 1).stderr
     assert not Path("codes.csv").exists()
 
@@ -343,16 +362,17 @@ def test_terminated_import_leaves_no_codes_and_can_be_repeated(run_command, monk
 def test_row_that_shifts_into_a_last_column_that_others_omit_is_refused(run_command, last_column):
     rows = "1,Ann,active\n2,Berg, Eva,active\n3,Cy,active\n"
     write_members(f"member_id,name,status,{last_column}\n{rows}")
-    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible status=active", 1).stderr
+    error = run_command(f"{IMPORT_COMMAND} --eligible status=active", 1).stderr
+    assert ("line 2: 3 cells" if last_column else "line 3: 4 cells") in error
 
 
 @pytest.mark.parametrize("condition", ["status=active", "status!=left"])
-def test_rows_that_only_look_shifted_can_be_kept(run_command, condition):
+def test_rows_that_only_look_shifted_can_be_padded(run_command, condition):
     rows = "1,active\n2,left,active\n3,left\n4,active,left\n5,active,\n"
     write_members(f"member_id,status,former status\n{rows}")
     command = f"{IMPORT_COMMAND} --eligible {condition}"
-    assert "--keep shifted" in run_command(command, 1).stderr
-    run_command(f"{command} --keep shifted")
+    assert "--pad-short-rows" in run_command(command, 1).stderr
+    run_command(f"{command} --pad-short-rows")
     assert [row["member_id"] for row in read_codes()] == ["1", "4", "5"]
 
 
@@ -372,21 +392,23 @@ def test_member_with_a_cell_that_names_the_id_is_no_second_header(run_command):
 @pytest.mark.parametrize("row", ["Berg, Eva,1,left", "Berg, Eva,,left", "Berg, Eva,left,active"])
 def test_shifted_row_does_not_change_who_is_eligible(run_command, row):
     write_members(f"member_id,name,door,status,note\n1,Ann,,\n2,{row}\n3,Cy,,left\n4,Di,,active\n")
-    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
+    assert "line 2: 4 cells" in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
 
 
-def test_omitted_last_cells_need_no_decision(run_command):
+def test_omitted_last_cells_are_padded_on_request(run_command):
     write_members("member_id,active,paid,left\n1,yes,yes\n2,no,yes,2029-01-01\n3,yes,no\n")
-    run_command(f"{IMPORT_COMMAND} --eligible active=yes")
+    command = f"{IMPORT_COMMAND} --eligible active=yes"
+    assert "line 4: 3 cells" in run_command(command, 1).stderr
+    assert "rows padded from 3 cells: 2" in run_command(f"{command} --pad-short-rows").stderr
     assert [row["member_id"] for row in read_codes()] == ["1", "3"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K128: the shifted row is a valid one"
-)
 def test_row_that_shifts_into_a_column_that_must_be_empty_is_refused(run_command):
     write_members("member_id,name,removed by\n1,Ann\n2,Berg, Eva\n3,Cy,Bo\n")
-    assert "line 3: " in run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1).stderr
+    assert (
+        "line 2: 2 cells, but the header has 3"
+        in run_command(f"{IMPORT_COMMAND} --eligible 'removed by='", 1).stderr
+    )
 
 
 def test_stated_number_in_another_format_needs_its_own_statement(run_command):
@@ -402,18 +424,3 @@ def test_byte_order_mark_contradicts_another_encoding(run_command):
     assert "byte order mark" in run_command(f"{IMPORT_COMMAND} --encoding cp1252", 1).stderr
     run_command(f"{IMPORT_COMMAND} --encoding UTF8")
     assert read_codes()[0]["member_id"] == "1"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K139, K148: it equals a member's row"
-)
-@pytest.mark.parametrize(
-    "text",
-    [
-        "Sorted by,ID,\nNummer,Person,Ort\n1,Ann,Lund\n2,Bo,Ume\n",
-        "name,member_id\nA,1\nB,2\nC,3\nD,7\nE,8\nAntal,5\nF,9\n",
-    ],
-)
-def test_header_or_subtotal_in_an_unknown_language_gets_no_code(run_command, text):
-    write_members(text)
-    run_command(f"{IMPORT_COMMAND} --eligible all", 1)

@@ -1,3 +1,6 @@
+from functools import partial
+from operator import getitem
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -6,7 +9,7 @@ from msgspec.structs import asdict
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_multiproof
 from ruvera.election import roll as roll_module
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import Roll, build_roll, verify_membership, verify_roll
+from ruvera.election.roll import Roll, derive_public_keys, verify_membership, verify_roll
 from ruvera.errors import InputError, VerificationError
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.strategies import reproducible, rngs
@@ -99,4 +102,5 @@ def test_change_of_any_key_or_tree_node_is_detected():
 def test_parallel_key_derivation_keeps_the_order(monkeypatch):
     monkeypatch.setattr(roll_module, "KEYS_PER_TASK", 1)
     monkeypatch.setattr(roll_module, "_MAX_PROCESS_COUNT", 2)
-    assert build_roll(ELECTION.credentials, ELECTION_ID).data == ROLL_DATA
+    keys = derive_public_keys(partial(getitem, ELECTION.credentials), 21, ELECTION_ID)
+    assert Roll.from_public_keys(keys, ELECTION_ID).data == ROLL_DATA

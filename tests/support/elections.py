@@ -15,7 +15,7 @@ from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity, generate_identity
 from ruvera.election.manifest import DEFAULT_GRACE_S, MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.question import Question
-from ruvera.election.roll import ROLL_FILE, Roll, build_roll
+from ruvera.election.roll import ROLL_FILE, Roll
 
 ELECTION_ID = Random("election-id").randbytes(16)
 HOST = "127.0.0.1"
@@ -68,7 +68,9 @@ def create_test_election(
         generate_identity(f"server-{index}", HOST, rng) for index in range(server_count)
     )
     credentials = tuple(generate_credential(index, rng) for index in range(voter_count))
-    roll = build_roll(credentials, ELECTION_ID)
+    roll = Roll.from_public_keys(
+        (item.derive_signing_key(ELECTION_ID).public_key for item in credentials), ELECTION_ID
+    )
     servers = tuple(
         identity.public.build_server_info(
             f"server-{index}", index % len(REGION_NAMES), HOST, *(ports[index] if ports else (0, 0))

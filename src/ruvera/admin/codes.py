@@ -1,9 +1,11 @@
 """Issues voting codes: writes the public roll, and the registrar's private mail-merge files."""
 
 from array import array
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from contextlib import ExitStack, closing
 from functools import partial
+from hashlib import blake2s
+from operator import itemgetter
 from pathlib import Path
 from random import Random
 from urllib.parse import urlsplit
@@ -11,14 +13,22 @@ from urllib.parse import urlsplit
 from ruvera.admin.codes_file import CodesFile, build_columns, build_row, get_amendments_path
 from ruvera.admin.csv_output import format_rows, write_csv_parts
 from ruvera.admin.import_options import get_options_path, write_import_options
-from ruvera.admin.member import decode_member
 from ruvera.admin.member_list import MemberList
 from ruvera.admin.roll_source import ROLL_SOURCE_FILE, RollSource, write_roll_source
+from ruvera.admin.row_store import decode_row
+from ruvera.crypto.signing import SEED_SIZE
 from ruvera.election.credentials import SECRET_SIZE, Credential
-from ruvera.election.files import create_directory
+from ruvera.election.files import create_directory, create_file
 from ruvera.election.manifest import ELECTION_ID_SIZE
 from ruvera.election.parallel import map_in_processes, split_into_batches
-from ruvera.election.roll import KEYS_PER_TASK, ROLL_FILE, Roll, compute_process_count
+from ruvera.election.roll import (
+    KEYS_PER_TASK,
+    ROLL_FILE,
+    Roll,
+    compute_process_count,
+    derive_public_keys,
+    write_roll,
+)
 from ruvera.errors import InputError
 
 _LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
@@ -64,63 +74,70 @@ def issue_codes(
     """Write the roll and the codes, or neither. Return the roll and the paths of the codes."""
     create_directory(election_directory)
     create_directory(codes_path.parent)
+    # Secrets are derived from a seed that is never stored, so that the codes can be written in
+    # file order and the keys in voter index order, without a table of either.
     election_id = rng.randbytes(ELECTION_ID_SIZE)
-    public_keys = [b""] * len(members)
-    with closing(_generate_lines(members, election_id, page_url, rng, public_keys)) as lines:
-        paths = write_csv_parts(codes_path, build_columns(members.other_columns), lines)
-    source_path, options_path = election_directory / ROLL_SOURCE_FILE, get_options_path(codes_path)
+    derive_credential = partial(_derive_credential, rng.randbytes(SEED_SIZE))
+    with closing(_generate_lines(members, derive_credential, page_url, rng)) as lines:
+        paths = write_csv_parts(codes_path, build_columns(members.columns.other_names), lines)
+    case_sensitive_ids, options_path = (
+        members.options.case_sensitive_ids,
+        get_options_path(codes_path),
+    )
     with ExitStack() as cleanup:
-        for path in (*paths, source_path, options_path):
+        for path in (*paths, election_directory / ROLL_SOURCE_FILE, options_path):
             cleanup.callback(path.unlink, missing_ok=True)
         options_path.unlink(missing_ok=True)
         first_code = next(CodesFile(codes_path).iterate_rows()).code
-        write_import_options(codes_path, first_code, members.case_sensitive_ids, len(members))
-        roll = Roll.from_public_keys(public_keys, election_id)
+        write_import_options(codes_path, first_code, case_sensitive_ids, len(members))
         source = RollSource(
             election_id=election_id,
-            member_list_digest=members.compute_digest(),
-            case_sensitive_ids=members.case_sensitive_ids,
+            member_list_digest=members.digest,
+            case_sensitive_ids=case_sensitive_ids,
         )
         write_roll_source(election_directory, source)
         # The roll is written last, so that a roll implies complete and durable codes files.
-        roll.write(election_directory / ROLL_FILE)
+        with (
+            create_file(election_directory / ROLL_FILE) as stream,
+            closing(derive_public_keys(derive_credential, len(members), election_id)) as keys,
+        ):
+            write_roll(stream, keys, election_id)
         cleanup.pop_all()
-    return roll, paths
+    return Roll.open(election_directory), paths
+
+
+def _derive_credential(seed: bytes, voter_index: int) -> Credential:
+    secret = blake2s(voter_index.to_bytes(4), key=seed, digest_size=SECRET_SIZE).digest()
+    return Credential(voter_index, secret)
 
 
 def _generate_lines(
     members: MemberList,
-    election_id: bytes,
+    derive_credential: Callable[[int], Credential],
     page_url: str | None,
     rng: Random,
-    public_keys: list[bytes],
 ) -> Generator[bytes, None, None]:
-    """Yield each member's line in file order, and fill `public_keys` by voter index."""
+    """Yield each member's line in file order."""
     # The ledger publishes who voted by voter index, so an index must not reveal the member's row.
     voter_indexes = array("I", range(len(members)))
     rng.shuffle(voter_indexes)
-    secrets = (rng.randbytes(SECRET_SIZE) for _ in voter_indexes)
-    assignments = zip(
-        members.encoded_members, members.encoded_other_cells, voter_indexes, secrets, strict=True
-    )
-    for lines, keys_by_index in map_in_processes(
-        partial(_issue_batch, election_id, page_url),
-        split_into_batches(assignments, KEYS_PER_TASK),
-        compute_process_count(len(members)),
-    ):
-        for voter_index, public_key in keys_by_index.items():
-            public_keys[voter_index] = public_key
+    encoded_rows = map(itemgetter(1), members.iterate_encoded_rows())
+    tasks = split_into_batches(zip(encoded_rows, voter_indexes, strict=True), KEYS_PER_TASK)
+    format_batch = partial(_format_batch, derive_credential, page_url)
+    for lines in map_in_processes(format_batch, tasks, compute_process_count(len(members))):
         yield from lines
 
 
-def _issue_batch(
-    election_id: bytes, page_url: str | None, assignments: list[tuple[bytes, bytes, int, bytes]]
-) -> tuple[list[bytes], dict[int, bytes]]:
-    """Return the CSV lines and public keys of (member, other cells, voter index, secret)."""
-    rows, keys_by_index = [], {}
-    for encoded_member, encoded_cells, voter_index, secret in assignments:
-        credential = Credential(voter_index, secret)
-        other_cells = encoded_cells.decode().split("\n")[1:]
-        rows.append(build_row(decode_member(encoded_member), other_cells, credential, page_url))
-        keys_by_index[voter_index] = credential.derive_signing_key(election_id).public_key
-    return list(format_rows(rows)), keys_by_index
+def _format_batch(
+    derive_credential: Callable[[int], Credential],
+    page_url: str | None,
+    assignments: list[tuple[bytes, int]],
+) -> list[bytes]:
+    """Return the CSV line of each (encoded row, voter index)."""
+    rows = []
+    for encoded_row, voter_index in assignments:
+        row = decode_row(encoded_row)
+        rows.append(
+            build_row(row.member, row.other_cells, derive_credential(voter_index), page_url)
+        )
+    return list(format_rows(rows))

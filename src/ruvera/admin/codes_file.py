@@ -12,7 +12,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from ruvera.admin import csv_output
-from ruvera.admin.codes_index import CodesIndex, IndexEntry, RowLocation
+from ruvera.admin.codes_index import CodesIndex, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
 from ruvera.admin.import_options import read_import_options
 from ruvera.admin.member import (
@@ -176,13 +176,13 @@ class CodesFile:
     @cached_property
     def index(self) -> CodesIndex:
         """The index of the parts, which is built if it is missing or outdated."""
-        entries = (
-            IndexEntry(RowLocation(part_index, offset), row.member, row.search_text)
+        rows = (
+            (part_index, offset, row.cells)
             for part_index, path in enumerate(self._part_paths)
             for offset, row in self._read_part(path)
         )
         index_path = self.path.with_name(f"{self.path.stem}-index.sqlite")
-        return CodesIndex(index_path, self._part_paths, entries, self._on_slow_indexing)
+        return CodesIndex(index_path, self._part_paths, rows, _describe_row, self._on_slow_indexing)
 
     def check_election(self, manifest: Manifest, roll: Roll) -> None:
         """Raise InputError for another import's file, whose voter indexes are other members."""
@@ -293,6 +293,11 @@ class CodesFile:
         if [unescape_cell(name) for name in next(rows)[1]] != self.columns:
             raise InputError(f"{path} and {self.path} have different columns")
         return ((offset, CodeRow(cells)) for offset, cells in rows)
+
+
+def _describe_row(cells: list[str]) -> tuple[Member, str]:
+    row = CodeRow(cells)
+    return row.member, row.search_text
 
 
 def _read_row(path: Path, offset: int) -> CodeRow:

@@ -17,7 +17,10 @@ MAX_ROWS_PER_FILE = 1_000_000
 _FORMULA_START_PATTERN = re.compile(r"""(^|;)(?=[ "]*[=+@-])""")
 _ESCAPE_PATTERN = re.compile(r"""(^|;)'(?=[ "]*[=+@-])""")
 # Without parentheses, "|" or "!", such an address cannot call a function or a program.
-_INERT_ADDRESS_PATTERN = re.compile(r"[\w.+-]+@[\w.-]+")
+_INERT_ADDRESS = r"[\w.+-]+@[\w.-]+"
+# A signed number keeps its value, and a telephone number with a space is no valid formula.
+_INERT_NUMBER = r"[+-][0-9]+([.,][0-9]+)*|\+[0-9]+ [0-9(][0-9 ()./-]*"
+_INERT_CELL_PATTERN = re.compile(f"{_INERT_ADDRESS}|{_INERT_NUMBER}")
 
 
 class _LineEncoder:
@@ -28,7 +31,10 @@ class _LineEncoder:
 
 def escape_cell(cell: str) -> str:
     """Insert an apostrophe wherever a spreadsheet would start a formula in a one-line `cell`."""
-    if not _FORMULA_START_PATTERN.search(cell) or _INERT_ADDRESS_PATTERN.fullmatch(cell):
+    # The first test is only a fast path.
+    if cell[:1].isalnum() and ";" not in cell:
+        return cell
+    if not _FORMULA_START_PATTERN.search(cell) or _INERT_CELL_PATTERN.fullmatch(cell):
         return cell
     return _FORMULA_START_PATTERN.sub(r"\1'", cell)
 

@@ -15,17 +15,7 @@ from ruvera.errors import InputError
 from ruvera.text.csv_input import check_csv_file, find_header, read_bounded_lines
 
 MAX_LISTED_ROWS = 100
-_KINDS = (
-    "non-member",
-    "no-id",
-    "rounded-id",
-    "duplicate",
-    "quotes",
-    "email",
-    "header",
-    "shifted",
-    "short",
-)
+_KINDS = ("non-member", "no-id", "rounded-id", "duplicate", "quotes", "email", "header")
 _DECISIONS = {"keep": True, "skip": False}
 _LINE_LIST_PATTERN = re.compile(r"[0-9]{1,10}(, ?[0-9]{1,10})*")
 _ROW_KEY_PATTERN = re.compile(r"row-[0-9a-f]{16}")
@@ -128,10 +118,6 @@ class Decisions:
         for key in self._is_kept:
             if isinstance(key, int) and key not in doubtful_line_numbers:
                 raise InputError(f"--keep or --skip names line {key}, which is not doubtful")
-
-    def keeps_kind(self, kind: str) -> bool:
-        """Return whether the officer keeps all rows with a doubt of `kind`."""
-        return self._is_kept.get(kind, False)
 
     def decide_row(self, row: DoubtfulRow) -> bool | None:
         """Return whether to keep `row`, or None. A decision on the row overrides one on a kind."""

@@ -42,6 +42,13 @@ class ValueCounts:
         if value in self._counts or len(self._counts) < _MAX_COUNTED_VALUES:
             self._counts[value] += 1
 
+    def merge_counts(self, other: "ValueCounts") -> None:
+        """Count the rows of `other`."""
+        self.row_count += other.row_count
+        for value, count in other._counts.items():
+            if value in self._counts or len(self._counts) < _MAX_COUNTED_VALUES:
+                self._counts[value] += count
+
     def describe_values(self) -> str:
         """Return the most frequent values with their counts."""
         counts = (+self._counts).most_common(_MAX_LISTED_VALUES)
@@ -97,12 +104,11 @@ class EligibilityFilter:
                 is_eligible = False
         return is_eligible
 
-    def get_stated_values(self) -> dict[int, set[str]]:
-        """Return the values that the statements name, except the empty one, by column index."""
-        return {
-            index: condition.is_eligible_by_value.keys() - {""}
-            for index, condition in self._conditions.items()
-        }
+    def merge_counts(self, other: "EligibilityFilter") -> None:
+        """Count the rows that `other`, a filter with the same statements, has seen."""
+        for index, condition in self._conditions.items():
+            condition.unseen_values &= other._conditions[index].unseen_values
+            condition.ineligible_counts.merge_counts(other._conditions[index].ineligible_counts)
 
     def check_values_were_seen(self) -> None:
         """Raise InputError for a stated value that no row had, since it may be mistyped."""

@@ -3,12 +3,13 @@
 import re
 import unicodedata
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
 from anyascii import anyascii
 
 from ruvera.errors import InputError
-from ruvera.serialization import Decoder, Record
+from ruvera.serialization import Record
 
 # With doubled quotation marks, a code and a link, the row still fits a line of the codes file.
 MAX_ROW_LENGTH = 30_000
@@ -23,6 +24,8 @@ _ROUNDED_ID_PATTERN = re.compile(r"\d([.,]\d+)?[Ee]\+\d+")
 _ID_TOKEN_PATTERN = re.compile(r"0*(\d+|[^\W\d_]+)")
 _WORD_PATTERN = re.compile(r"\w+")
 _ACCENT_PATTERN = re.compile(r"[\u0300-\u036f]")
+_NON_ASCII_PATTERN = re.compile(r"[^\x00-\x7f]+")
+_transliterate = lru_cache(2**12)(anyascii)
 _find_street_address = re.compile(r"[^\W\d_]{3}\W+\d|\d\W+[^\W\d_]{3}").search
 
 
@@ -32,9 +35,6 @@ class Member(Record, frozen=True):
     member_id: str
     name: str
     email: str
-
-
-decode_member = Decoder[Member](Member, "member").decode
 
 
 def normalize_text(text: str) -> str:
@@ -51,7 +51,9 @@ def fold_text(text: str) -> str:
 
 def fold_search_text(text: str) -> str:
     """Return `text` in lowercase ASCII, such that Müller, Mueller and Muller are equal."""
-    text = (text if text.isascii() else anyascii(text)).lower()
+    if not text.isascii():
+        text = _NON_ASCII_PATTERN.sub(lambda match: _transliterate(match[0]), text)
+    text = text.lower()
     return text.replace("ae", "a").replace("oe", "o").replace("ue", "u").replace("aa", "a")
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, islice
+from operator import itemgetter
 
 from ruvera.admin.member import (
     Member,
@@ -13,6 +14,7 @@ from ruvera.admin.member import (
     split_name,
 )
 from ruvera.errors import InputError
+from ruvera.text.count_format import format_count
 from ruvera.text.csv_input import (
     MAX_HEADER_LINE_NUMBER,
     Header,
@@ -34,13 +36,16 @@ class MemberColumns:
     """Splits the cells of a row into a member and the other cells.
 
     `unknown_indexes` are the indexes in `other_names` of the columns that hold no part of a name.
+    `named_count` is the number of the header's cells without the empty ones at its end.
     """
 
     def __init__(self, header: Header) -> None:
         self.header = header
         columns = header.columns
         # An absent column reads the empty cell with which `split_row` pads each row.
-        self._indexes = [columns.index(name) if name in columns else -1 for name in _SPELLINGS]
+        indexes = [columns.index(name) if name in columns else -1 for name in _SPELLINGS]
+        self._select_fields = itemgetter(*indexes)
+        self.named_count = max(index + 1 for index, cell in enumerate(header.cells) if cell)
         self.is_email_the_id = "member_id" not in columns
         self._other_indexes = [
             index for index, name in enumerate(columns) if name not in Member.__struct_fields__
@@ -58,10 +63,27 @@ class MemberColumns:
     def split_row(self, cells: list[str]) -> tuple[Member, list[str]]:
         """Return the member in `cells`, and the normalized cells of `other_names`."""
         cells = [*map(normalize_text, cells), *[""] * len(self.header.columns)]
-        member_id, name, email, first_name, last_name = [cells[index] for index in self._indexes]
-        name = _join_name(name, first_name, last_name)
+        member_id, name, email, first_name, last_name = self._select_fields(cells)
+        if first_name or last_name:
+            name = _join_name(name, first_name, last_name)
         member = Member(email if self.is_email_the_id else member_id, name, email)
         return member, [cells[index] for index in self._other_indexes]
+
+    def describe_cell_count(self, cell_count: int, expected_count: int | None = None) -> str:
+        """Return the error of a row with `cell_count` cells, where most have `expected_count`."""
+        header_count, delimiter = len(self.header.columns), self.header.delimiter
+        text = f"{format_count(cell_count, 'cell')}, but the header has {header_count}"
+        if expected_count not in (None, header_count):
+            text += f" and most rows have {expected_count}"
+        if cell_count > (expected_count or header_count):
+            return (
+                f"{text}; put quotation marks around a value that contains {delimiter!r}, or "
+                f"remove the extra {delimiter!r}"
+            )
+        return (
+            f"{text}; add the missing {delimiter!r}, or put quotation marks around a value with a "
+            "line break. If the export omits empty last cells, pass --pad-short-rows"
+        )
 
     def may_be_header(self, line_number: int, cells: list[str]) -> bool:
         """Return whether `cells` may be the real header, and `header` a title that names the ID."""

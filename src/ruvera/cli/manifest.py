@@ -15,6 +15,7 @@ from ruvera.admin.assembly import (
 )
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
+from ruvera.admin.roll_source import reserve_roll
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -65,12 +66,19 @@ def manifest_group() -> None:
     help="Election directory, which holds the roll and receives the manifest.",
 )
 @officer_key_option
+@click.option(
+    "--never-opened",
+    "has_never_opened",
+    is_flag=True,
+    help="Reuse the roll of a manifest whose opening time passed before its servers ran.",
+)
 def create_manifest(
     election_file: Path,
     inventory_path: Path,
     public_key_directory: Path,
     election_directory: Path,
     officer_key_path: Path | None,
+    has_never_opened: bool,
 ) -> None:
     """Freeze ELECTION_FILE, the roll and the servers in a manifest.
 
@@ -78,9 +86,7 @@ def create_manifest(
     """
     manifest_path = election_directory / MANIFEST_FILE
     if manifest_path.exists():
-        raise InputError(
-            f"{manifest_path} already exists; delete it only if no server was initialized with it"
-        )
+        raise InputError(f"{manifest_path} already exists; delete it only if voting has not opened")
     key_path = officer_key_path or get_default_key_path(election_directory)
     check_private_path(key_path, election_directory)
     manifest = assemble_manifest(
@@ -89,6 +95,7 @@ def create_manifest(
     officer_key = load_or_create_officer_key(key_path, SystemRandom())
     manifest = replace(manifest, officer_key=officer_key.public_key)
     check_roll_is_unamended(election_directory.resolve().parent, manifest)
+    reserve_roll(election_directory, manifest, time.time(), has_never_opened=has_never_opened)
     write_new_file(manifest_path, encode_manifest(manifest))
     _print_manifest(manifest)
     click.echo(f"Wrote {manifest_path}. Publish the manifest fingerprint before voting opens.")

@@ -1,7 +1,7 @@
 """The registrar's `roll` commands."""
 
 from collections.abc import Callable
-from functools import wraps
+from functools import partial, wraps
 from pathlib import Path
 from random import SystemRandom
 from typing import Any
@@ -12,7 +12,8 @@ from ruvera.admin.codes import check_output_paths, issue_codes, validate_page_ur
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
 from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
 from ruvera.admin.member import normalize_text
-from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, read_member_list
+from ruvera.admin.member_count import check_member_count, write_members
+from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, open_member_list
 from ruvera.cli.client_support import print_line
 from ruvera.cli.officer_support import (
     FILE,
@@ -58,6 +59,11 @@ def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., N
         "'status!=left', 'ended=' (empty) or 'ended>=2030-03-01'. May be repeated.",
     )
     @click.option("--date-format", help="Format of the dates in FILE, such as %d.%m.%Y.")
+    @click.option(
+        "--pad-short-rows",
+        is_flag=True,
+        help="FILE omits empty last cells. This hides a missing cell or an unquoted separator.",
+    )
     @click.option("--keep", multiple=True, metavar="LINES|KIND", help="Doubtful rows that vote.")
     @click.option("--skip", multiple=True, metavar="LINES|KIND", help="Doubtful rows to omit.")
     @click.option(
@@ -77,10 +83,19 @@ def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., N
             decisions,
             parameters.pop("eligible"),
             parameters.pop("date_format"),
+            parameters.pop("pad_short_rows"),
         )
         command(read_options=read_options, **parameters)
 
     return call_command
+
+
+_create_count_option = partial(
+    click.option,
+    "--expected-count",
+    type=click.IntRange(min=1),
+    help="The number of members who may vote, according to your register and not to FILE.",
+)
 
 
 @click.group("roll")
@@ -90,28 +105,41 @@ def roll_group() -> None:
 
 @roll_group.command("check")
 @_add_member_list_parameters
+@_create_count_option()
+@click.option("--output", "output_path", type=FILE, help="New CSV of the members as they are read.")
 @click.option(
     "--report", "report_path", type=FILE, help="New CSV of the undecided rows, for --decisions."
 )
-def check_roll(members_path: Path, read_options: ReadOptions, report_path: Path | None) -> None:
+def check_roll(
+    members_path: Path,
+    read_options: ReadOptions,
+    expected_count: int | None,
+    output_path: Path | None,
+    report_path: Path | None,
+) -> None:
     """Check a member CSV without issuing codes.
 
     FILE has the column member_id or email, and optionally name and others.
     """
     try:
-        members = read_member_list(members_path, read_options)
+        with open_member_list(members_path, read_options) as members:
+            for path in write_members(output_path, members) if output_path else ():
+                click.echo(f"Wrote {path}", err=True)
+            if expected_count is not None:
+                check_member_count(members, expected_count)
+            _print_summary(members)
     except UndecidedRowsError as error:
         if report_path is not None:
             for path in write_report(report_path, error.rows):
                 click.echo(f"Enter keep or skip in each row of {path}, and pass --decisions {path}")
         raise
-    _print_summary(members)
-    if _needs_statement(members, read_options):
+    if _needs_statement(members):
         click.echo(f"Note: {_STATEMENT_REQUEST}", err=True)
 
 
 @roll_group.command("import")
 @_add_member_list_parameters
+@_create_count_option(required=True)
 @click.option(
     "--election",
     "election_directory",
@@ -130,6 +158,7 @@ def check_roll(members_path: Path, read_options: ReadOptions, report_path: Path 
 def import_roll(
     members_path: Path,
     read_options: ReadOptions,
+    expected_count: int,
     election_directory: Path,
     codes_path: Path,
     page_url: str | None,
@@ -138,12 +167,15 @@ def import_roll(
     if page_url is not None:
         validate_page_url(page_url)
     check_output_paths(election_directory, codes_path)
-    members = read_member_list(members_path, read_options)
-    _print_summary(members)
-    if _needs_statement(members, read_options):
-        raise InputError(f"no code was issued: {_STATEMENT_REQUEST}")
-    interrupt_on_termination()
-    roll, paths = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
+    with open_member_list(members_path, read_options) as members:
+        if _needs_statement(members):
+            for line in members.summarize_columns():
+                print_line(line)
+            raise InputError(f"no code was issued: {_STATEMENT_REQUEST}")
+        check_member_count(members, expected_count)
+        _print_summary(members)
+        interrupt_on_termination()
+        roll, paths = issue_codes(members, election_directory, codes_path, page_url, SystemRandom())
     click.echo(f"Roll fingerprint: {roll.root.hex()}")
     click.echo(f"Public roll: {election_directory / ROLL_FILE}")
     for path in paths:
@@ -166,14 +198,14 @@ def look_up_code(member_id: str, codes: CodesFile) -> None:
     print_fields(codes.columns, codes.find_members([member_id])[0].cells)
 
 
-def _needs_statement(members: MemberList, read_options: ReadOptions) -> bool:
-    return bool(members.column_summaries) and not read_options.eligibility_statements
+def _needs_statement(members: MemberList) -> bool:
+    return bool(members.summarize_columns()) and not members.options.eligibility_statements
 
 
 def _print_summary(members: MemberList) -> None:
     click.echo(format_count(len(members), "member"))
-    click.echo(f"Member list digest: {members.compute_digest().hex()}")
-    for line in (*members.exclusions, *members.column_summaries):
+    click.echo(f"Member list digest: {members.digest.hex()}")
+    for line in (*members.eligibility.describe_exclusions(), *members.summarize_columns()):
         print_line(line)
-    for note in members.notes:
+    for note in members.list_notes():
         click.echo(f"Note: {note}", err=True)

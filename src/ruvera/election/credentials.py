@@ -6,7 +6,7 @@ big-endian voter index, then a 12-byte secret) and 4 for the first 20 bits of th
 
 import re
 import unicodedata
-from base64 import b32decode, b32encode
+from base64 import b32decode
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -23,11 +23,12 @@ CODE_LENGTH = 28
 MAX_TEXT_LENGTH = 10_000
 _INDEX_SIZE = 3
 _PAYLOAD_LENGTH = 24
-_GROUP_LENGTH = 4
+# A group of four characters encodes 20 bits.
+_GROUP_SHIFTS = range(120, -1, -20)
 _LINK_MARKER = "#code="
 _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
 _RFC_4648_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
-_FROM_RFC_4648 = bytes.maketrans(_RFC_4648_ALPHABET.encode(), _ALPHABET.encode())
+_CHARACTER_PAIRS = [first + second for first in _ALPHABET for second in _ALPHABET]
 _TO_RFC_4648 = str.maketrans(_ALPHABET, _RFC_4648_ALPHABET)
 _TO_DIGITS = str.maketrans(_ALPHABET, "0123456789ABCDEFGHIJKLMNOPQRSTUV", "-")
 _WORD_PATTERN = re.compile(r"[0-9A-Za-z]+")
@@ -57,9 +58,9 @@ def generate_credential(voter_index: int, rng: Random) -> Credential:
 
 def format_code(credential: Credential) -> str:
     """Return the voting code of `credential`."""
-    characters = _encode_payload(credential.voter_index.to_bytes(_INDEX_SIZE) + credential.secret)
-    offsets = range(0, CODE_LENGTH, _GROUP_LENGTH)
-    return "-".join([characters[offset : offset + _GROUP_LENGTH] for offset in offsets])
+    return "-".join(
+        _encode_groups(credential.voter_index.to_bytes(_INDEX_SIZE) + credential.secret)
+    )
 
 
 def format_link(page_url: str, code: str) -> str:
@@ -135,11 +136,15 @@ def _decode_code(code: str) -> Credential:
         if character not in _ALPHABET:
             raise InputError(f"voting code contains the invalid character {character!r}")
     payload = b32decode(characters[:_PAYLOAD_LENGTH].translate(_TO_RFC_4648))
-    if _encode_payload(payload) != characters:
+    if "".join(_encode_groups(payload)) != characters:
         raise InputError("voting code has a wrong checksum; check it for a typing error")
     return Credential(int.from_bytes(payload[:_INDEX_SIZE]), payload[_INDEX_SIZE:])
 
 
-def _encode_payload(payload: bytes) -> str:
-    checksum = hash_fields("code-checksum", payload)[:5]
-    return b32encode(payload + checksum).translate(_FROM_RFC_4648)[:CODE_LENGTH].decode()
+def _encode_groups(payload: bytes) -> list[str]:
+    # This takes half the time of `b32encode`, and an import encodes millions of codes.
+    bits = int.from_bytes(payload + hash_fields("code-checksum", payload)[:3]) >> 4
+    return [
+        _CHARACTER_PAIRS[bits >> shift + 10 & 1023] + _CHARACTER_PAIRS[bits >> shift & 1023]
+        for shift in _GROUP_SHIFTS
+    ]

@@ -12,10 +12,12 @@ code. Only the registrar could use a collision, and the registrar has every code
 import io
 import mmap
 import struct
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Generator, Iterable, Mapping
+from contextlib import closing
 from functools import partial
 from itertools import chain
 from pathlib import Path
+from typing import BinaryIO
 
 from ruvera.crypto.merkle import (
     MerkleTree,
@@ -76,17 +78,7 @@ class Roll:
     def from_public_keys(cls, keys: Iterable[bytes], election_id: bytes) -> "Roll":
         """Build a roll in memory, with `keys` in voter index order."""
         stream = io.BytesIO()
-        stream.seek(_HEADER.size)
-
-        def store_block(block: list[bytes]) -> bytes:
-            stream.writelines(block)
-            return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in block])
-
-        tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), ROLL_HASH_SIZE)
-        size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
-        tree.write_levels(stream)
-        stream.seek(0)
-        stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size, election_id))
+        write_roll(stream, keys, election_id)
         return cls(stream.getvalue())
 
     def rehash_keys(self) -> "Roll":
@@ -125,6 +117,22 @@ class Roll:
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
             raise VerificationError(f"voter index {voter_index} is outside a roll of {self.size}")
+
+
+def write_roll(stream: BinaryIO, keys: Iterable[bytes], election_id: bytes) -> None:
+    """Write a roll to the empty `stream`, with `keys` in voter index order."""
+    # The header is written last, so that an incomplete file is no roll.
+    stream.seek(_HEADER.size)
+
+    def store_block(block: list[bytes]) -> bytes:
+        stream.writelines(block)
+        return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in block])
+
+    tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), ROLL_HASH_SIZE)
+    size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
+    tree.write_levels(stream)
+    stream.seek(0)
+    stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size, election_id))
 
 
 def compute_roll_file_size(manifest: Manifest) -> int:
@@ -212,19 +220,30 @@ def compute_process_count(key_count: int) -> int:
     return min(key_count // (_MIN_TASKS_PER_PROCESS * KEYS_PER_TASK), _MAX_PROCESS_COUNT)
 
 
-def build_roll(credentials: Sequence[Credential], election_id: bytes) -> Roll:
-    """Return the roll of `credentials`, in voter index order. A large one uses several cores."""
-    fields = ((item.voter_index, item.secret) for item in credentials)
-    key_batches = map_in_processes(
-        partial(_derive_key_batch, election_id),
-        split_into_batches(fields, KEYS_PER_TASK),
-        compute_process_count(len(credentials)),
-    )
-    return Roll.from_public_keys(chain.from_iterable(key_batches), election_id)
+def derive_public_keys(
+    derive_credential: Callable[[int], Credential], key_count: int, election_id: bytes
+) -> Generator[bytes, None, None]:
+    """Yield the public key of each voter index. For a large roll, other processes derive them."""
+    indexes = range(key_count)
+    tasks = (indexes[start : start + KEYS_PER_TASK] for start in indexes[::KEYS_PER_TASK])
+    derive_batch = partial(_derive_key_batch, derive_credential, election_id)
+    with closing(
+        map_in_processes(derive_batch, tasks, compute_process_count(key_count))
+    ) as batches:
+        yield from chain.from_iterable(batches)
 
 
-def _derive_key_batch(election_id: bytes, credentials: list[tuple[int, bytes]]) -> list[bytes]:
-    return [Credential(*item).derive_signing_key(election_id).public_key for item in credentials]
+def build_roll(credentials: list[Credential], election_id: bytes) -> Roll:
+    """Return the roll of `credentials`, in voter index order."""
+    keys = (item.derive_signing_key(election_id).public_key for item in credentials)
+    return Roll.from_public_keys(keys, election_id)
+
+
+def _derive_key_batch(
+    derive_credential: Callable[[int], Credential], election_id: bytes, voter_indexes: range
+) -> list[bytes]:
+    credentials = map(derive_credential, voter_indexes)
+    return [item.derive_signing_key(election_id).public_key for item in credentials]
 
 
 def _decode_header(data: memoryview) -> tuple[int, bytes]:

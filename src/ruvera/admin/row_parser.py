@@ -1,0 +1,208 @@
+"""Examines each row of a member list by itself. Batches of rows run in worker processes."""
+
+import re
+from array import array
+from collections import defaultdict
+from copy import deepcopy
+from functools import partial
+
+from ruvera.admin.doubts import Doubt
+from ruvera.admin.duplicates import encode_key
+from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
+from ruvera.admin.member import (
+    IdentityRule,
+    Member,
+    is_email_address,
+    is_rounded_id,
+    validate_member,
+)
+from ruvera.admin.member_columns import MemberColumns
+from ruvera.admin.row_store import LineSample, MemberRow
+from ruvera.admin.total_rows import TotalCandidate, describe_total_candidate
+from ruvera.errors import InputError
+from ruvera.serialization import encode
+
+# The first line number, the last line number and the cells of a row.
+RawRow = tuple[int, int, list[str]]
+NO_ADDRESS_NOTE = "members without an email address"
+
+# A spreadsheet or a data frame saves the ID 1001 as 1001.0, 1001,00, 1,001 or 1'001.00. Registers
+# write 1.001 and 1 001 themselves, so those stay, and look-ups ignore the separator.
+_FORMATTED_ID_PATTERN = re.compile(
+    r"(?!\d+$)(0|[1-9]\d*|[1-9]\d{0,2}(?:[,'\u2019]\d{3})+)(?:[.,](\d{1,2}))?", re.ASCII
+)
+# A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
+_NON_MEMBER_ID_PATTERN = re.compile(
+    r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
+)
+# A spreadsheet's error in any language, such as #N/A or #DIV/0!, or a database export's null.
+_MISSING_VALUE_PATTERN = re.compile(
+    r"#[¡¿]?[^\W\d]\D*(0!)?|err:\d+|\\N|[(<\[]?(null|nil|none|nan|n/?a|undefined|blank)[)>\]]?",
+    re.I,
+)
+_find_digit = re.compile(r"\d").search
+_find_letter = re.compile(r"[^\W\d_]").search
+_match_date = re.compile(r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}").fullmatch
+
+
+class DecimalIdError(Exception):
+    """An ID such as 101.1 shows that the decimal zero of an ID such as 101.0 is intended."""
+
+
+class RowBatch:
+    """What some consecutive rows contribute to the list. `encoded_rows` omits ineligible rows."""
+
+    def __init__(self, eligibility: EligibilityFilter) -> None:
+        self.eligibility = eligibility
+        self.errors: list[tuple[int, str]] = []
+        self.line_numbers = array("I")
+        self.encoded_rows: list[bytes] = []
+        self.doubts: dict[int, list[Doubt]] = {}
+        self.id_keys: list[int] = []
+        self.address_keys: list[int] = []
+        self.total_candidates: list[TotalCandidate | None] = []
+        self.value_counts: defaultdict[int, ValueCounts] = defaultdict(ValueCounts)
+        self.lines_by_cell_count: defaultdict[int, LineSample] = defaultdict(LineSample)
+        self.lines_by_note: defaultdict[str, LineSample] = defaultdict(LineSample)
+        # Features that total rows have. Each line is 0 if its row has an email address.
+        self.lines_by_feature: defaultdict[str, array[int]] = defaultdict(partial(array, "I"))
+
+
+class RowParser:
+    """The settings of one file. Every row becomes a member, a note, a doubt or an error."""
+
+    def __init__(
+        self,
+        columns: MemberColumns,
+        eligibility: EligibilityFilter,
+        identity_rule: IdentityRule,
+        *,
+        keeps_decimals: bool,
+    ) -> None:
+        self._columns = columns
+        self._header = columns.header
+        self._header_member = columns.split_row(columns.header.cells)[0]
+        self._eligibility = eligibility
+        self._identity_rule = identity_rule
+        self._keeps_decimals = keeps_decimals
+
+    def parse_batch(self, rows: list[RawRow]) -> RowBatch:
+        """Return the results of `rows`, with sorted keys. Raise DecimalIdError."""
+        batch = RowBatch(deepcopy(self._eligibility))
+        for line_number, last_line_number, cells in rows:
+            try:
+                self._parse_row(batch, line_number, last_line_number, cells)
+            except InputError as error:
+                batch.errors.append((line_number, str(error)))
+        batch.id_keys.sort()
+        batch.address_keys.sort()
+        return batch
+
+    def _parse_row(
+        self, batch: RowBatch, line_number: int, last_line_number: int, cells: list[str]
+    ) -> None:
+        header, notes = self._header, batch.lines_by_note
+        if not "".join(cells).strip():
+            notes["blank rows skipped"].add_line(line_number)
+            return
+        if len(cells) > len(header.columns) and "".join(cells[len(header.columns) :]).strip():
+            raise InputError(self._columns.describe_cell_count(len(cells)))
+        member, other_cells = self._columns.split_row(cells)
+        match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)
+        if match and not self._keeps_decimals:
+            if int(match[2] or 0):
+                raise DecimalIdError
+            member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
+            notes["IDs whose number format was removed"].add_line(line_number)
+        if doubt := self._find_invalid_id(member, len(cells)):
+            batch.total_candidates.append(None)
+            self._add_row(batch, line_number, MemberRow(member, other_cells), [doubt])
+            return
+        batch.lines_by_cell_count[len(cells)].add_line(line_number)
+        validate_member(member, "".join(other_cells))
+        has_address = is_email_address(member.email)
+        is_eligible, doubts = batch.eligibility.is_eligible(other_cells), []
+        candidate = describe_total_candidate(line_number, member, cells, has_address, is_eligible)
+        batch.total_candidates.append(candidate)
+        if last_line_number > line_number and self._has_merged_rows(cells):
+            description = f"quotation marks merge lines {line_number} to {last_line_number}"
+            description += " into one member; remove stray ones"
+            # An ineligible row is still reported, because the merged rows may be eligible.
+            doubts.append(Doubt("quotes", description, is_certain=not is_eligible))
+        if not is_eligible:
+            if doubts:
+                self._add_row(batch, line_number, MemberRow(member, other_cells), doubts)
+            return
+        for index in self._columns.unknown_indexes:
+            batch.value_counts[index].add_value(other_cells[index])
+        if self._columns.may_be_header(line_number, cells):
+            description = f"if this is the header, delete line {header.first_line_number}"
+            doubts.append(Doubt("header", description))
+        if member.email and not has_address:
+            doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
+        if not member.email and "email" in header.columns:
+            notes[NO_ADDRESS_NOTE].add_line(line_number)
+        if is_rounded_id(member.member_id):
+            description = (
+                f"a spreadsheet rounded member_id {member.member_id!r} to scientific notation; "
+                "export the list again with that column as text"
+            )
+            doubts.append(Doubt("rounded-id", description))
+        self._add_row(batch, line_number, MemberRow(member, other_cells), doubts)
+        rule = self._identity_rule
+        batch.id_keys.append(encode_key(rule.compute_id_key(member.member_id), line_number))
+        if address := rule.compute_address_key(member, other_cells):
+            batch.address_keys.append(encode_key(address, line_number))
+        for feature in _list_features(member):
+            batch.lines_by_feature[feature].append(0 if has_address else line_number)
+
+    @staticmethod
+    def _add_row(batch: RowBatch, line_number: int, row: MemberRow, doubts: list[Doubt]) -> None:
+        batch.line_numbers.append(line_number)
+        batch.encoded_rows.append(encode(row))
+        if doubts:
+            batch.doubts[line_number] = doubts
+
+    def _find_invalid_id(self, member: Member, cell_count: int) -> Doubt | None:
+        """The kind "no-id" is separate from "non-member", because its row may be a member's."""
+        member_id, header = member.member_id, self._header
+        description = f"{member_id!r} is not a member_id"
+        if not member_id:
+            return Doubt("no-id", "member_id is empty", is_certain=True)
+        if _MISSING_VALUE_PATTERN.fullmatch(member_id):
+            return Doubt("no-id", f"{member_id!r} is an error or null value", is_certain=True)
+        if _NON_MEMBER_ID_PATTERN.match(member_id) or member == self._header_member:
+            return Doubt("non-member", description, is_certain=True)
+        if cell_count == 1 < len(header.columns) and re.search(r"[ ,;|]", member_id):
+            description += f"; separate cells with {header.delimiter!r}"
+            return Doubt("no-id", description, is_certain=True)
+        return None
+
+    def _has_merged_rows(self, cells: list[str]) -> bool:
+        """Distinguish rows between two stray quotation marks from a postal address in lines."""
+        columns, delimiter = self._header.columns, self._header.delimiter
+        return len(cells) < len(columns) or any(
+            cell.count(delimiter) >= (1 if column == "name" else len(columns) - 1)
+            or self._is_row_start(cell.splitlines()[-1].split(delimiter), index)
+            for index, (column, cell) in enumerate(zip(columns, cells, strict=False))
+            if len(cell.splitlines()) > 1
+        )
+
+    def _is_row_start(self, cells: list[str], column_index: int) -> bool:
+        """Return whether `cells` may be a row up to a stray quotation mark at `column_index`."""
+        return len(cells) > max(column_index, 1) and (
+            not cells[-1].strip() or is_email_address(self._columns.split_row(cells)[0].email)
+        )
+
+
+def _list_features(member: Member) -> list[str]:
+    features = []
+    if not _find_digit(member.member_id):
+        features.append("unlike most IDs, it has no digit")
+    if " " in member.member_id:
+        features.append("unlike most IDs, it has a space")
+    if _match_date(member.member_id):
+        features.append("unlike most IDs, it is a date")
+    if not _find_letter(member.name):
+        features.append("unlike most rows, it has no name")
+    return features
