@@ -81,11 +81,11 @@ def vote_before_rejoin() -> Iterator[None]:
 
 
 def omit_overlap_check() -> Patch:
-    def check_membership(original: Callable, *arguments: Any) -> Rejection | None:
+    def _check_membership(original: Callable, *arguments: Any) -> Rejection | None:
         rejection = original(*arguments)
         return None if rejection is Rejection.VOTER_NOT_RESERVED else rejection
 
-    return _wrap_function(clusters, "check_membership", check_membership)
+    return _wrap_function(clusters, "_check_membership", _check_membership)
 
 
 def confirm_two_sets() -> Patch:

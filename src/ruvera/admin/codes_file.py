@@ -63,7 +63,7 @@ class CodeRow:
     def derive_public_key(self, manifest: Manifest) -> bytes:
         """Return the public key of the code in the election of `manifest`."""
         try:
-            return parse_code(self.code).derive_signing_key(manifest.election_id).public_key
+            return manifest.derive_voter_key(parse_code(self.code)).public_key
         except InputError as error:
             raise InputError(
                 f"the code of {self.member.member_id!r} is damaged in the codes files; restore "

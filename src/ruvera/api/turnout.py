@@ -3,16 +3,16 @@
 from itertools import accumulate
 
 from ruvera.api.responses import TurnoutResponse, TurnoutSample
-from ruvera.ledger.state import ElectionState
+from ruvera.election.manifest import Manifest
+from ruvera.ledger.totals import TurnoutHistogram
 
 
-def build_turnout(state: ElectionState) -> TurnoutResponse:
+def build_turnout(manifest: Manifest, turnout: TurnoutHistogram) -> TurnoutResponse:
     """Return the cumulative ballot count at the opening and at the end of each time bucket."""
-    turnout = state.turnout
-    samples = []
+    samples, ballot_count = [], sum(turnout.ballot_counts)
     for bucket_count, total in enumerate(accumulate(turnout.ballot_counts, initial=0)):
         time_s = int(turnout.start_s + bucket_count * turnout.bucket_duration_s)
         samples.append(TurnoutSample(time_s, total))
-        if total == state.ballot_count:
+        if total == ballot_count:
             break
-    return TurnoutResponse(state.ballot_count, state.manifest.roll_size, samples)
+    return TurnoutResponse(ballot_count, manifest.roll_size, samples)

@@ -1,9 +1,12 @@
 """The certificate of a result, which every valid record of the election gives."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
-from ruvera.election.amendments import Amended, AmendmentKind
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
 from ruvera.text.time_format import format_time, load_time_zone
@@ -91,30 +94,13 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
 def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCertificate:
     """Return the certificate of the finished `replay` and its verified `result`."""
     state, ledger_size = replay.state, replay.size_at_result
-    manifest, log = state.manifest, state.amendments
-    amendments = []
-    for item, ledger_index in zip(log.entries, state.amendment_indexes, strict=True):
-        voter_index = None if item.kind is AmendmentKind.EXTEND else item.voter_index
-        amendments.append(
-            CertifiedAmendment(
-                item.sequence, ledger_index, item.kind, voter_index, item.closes_at_s or None
-            )
-        )
+    manifest = state.manifest
     return ResultCertificate(
-        organization=manifest.organization,
-        time_zone=manifest.time_zone,
+        **describe_common_fields(state.amendments, state.amendment_indexes),
         result=result,
         unverified_subtotals=replay.unverified_subtotals,
-        questions=manifest.questions,
-        opens_at_s=manifest.opens_at_s,
-        original_closes_at_s=manifest.closes_at_s,
-        closes_at_s=log.closes_at_s,
-        grace_s=manifest.grace_s,
         grace_ended_at_s=state.grace_ended_at_s,
         grace_ballot_count=state.grace_ballot_count,
-        roll_size=manifest.roll_size,
-        amendment_counts=dict(log.counts),
-        amendments=amendments,
         outages=[CertifiedOutage(*outage) for outage in state.outages],
         recoveries=[
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])
@@ -128,14 +114,39 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             for index, size in state.rollbacks
         ],
         is_officer_waived=state.is_officer_waived,
-        server_count=manifest.server_count,
-        malicious_server_count=manifest.fault_limit,
-        member_list_digest=(manifest.member_list_digest or b"").hex() or None,
-        roll_root=manifest.roll_root.hex(),
-        officer_key=(manifest.officer_key or b"").hex() or None,
         ledger_size=ledger_size,
         ledger_root=replay.tree.get_root(ledger_size).hex(),
     )
+
+
+def describe_common_fields(log: AmendmentLog, ledger_indexes: Sequence[int]) -> dict[str, Any]:
+    """Return the certificate's fields that follow from the manifest and the amendments."""
+    manifest = log.manifest
+    amendments = []
+    for item, ledger_index in zip(log.entries, ledger_indexes, strict=True):
+        voter_index = None if item.kind is AmendmentKind.EXTEND else item.voter_index
+        amendments.append(
+            CertifiedAmendment(
+                item.sequence, ledger_index, item.kind, voter_index, item.closes_at_s or None
+            )
+        )
+    return {
+        "organization": manifest.organization,
+        "time_zone": manifest.time_zone,
+        "questions": manifest.questions,
+        "opens_at_s": manifest.opens_at_s,
+        "original_closes_at_s": manifest.closes_at_s,
+        "closes_at_s": log.closes_at_s,
+        "grace_s": manifest.grace_s,
+        "roll_size": manifest.roll_size,
+        "amendment_counts": dict(log.counts),
+        "amendments": amendments,
+        "server_count": manifest.server_count,
+        "malicious_server_count": manifest.fault_limit,
+        "member_list_digest": (manifest.member_list_digest or b"").hex() or None,
+        "roll_root": manifest.roll_root.hex(),
+        "officer_key": (manifest.officer_key or b"").hex() or None,
+    }
 
 
 def describe_amendment(amendment: Amended | CertifiedAmendment, time_zone: str) -> str:

@@ -91,8 +91,8 @@ class LedgerReplay:
             faults.append("it was changed, and does not match its leaf_hash")
         if encode_verdict(verdict) != recorded_verdict:
             faults.append(
-                f"it is recorded as {_describe_verdict(decode_verdict(recorded_verdict))}, "
-                f"but by the rules it is {_describe_verdict(verdict)}"
+                f"it is recorded as {describe_verdict(decode_verdict(recorded_verdict))}, "
+                f"but by the rules it is {describe_verdict(verdict)}"
             )
         if faults:
             faults.extend(self._diagnose_entry(entry))
@@ -202,7 +202,8 @@ def _describe_entry(index: int, entry: Entry | None) -> str:
     return f"ledger entry {index} ({description})"
 
 
-def _describe_verdict(verdict: Verdict) -> str:
+def describe_verdict(verdict: Verdict) -> str:
+    """Return `verdict` in English."""
     if not verdict.is_accepted:
         return f"rejected ({verdict.rejection!r})"
     if verdict.unreserved_voters:

@@ -48,7 +48,7 @@ class RecordLedger:
     def is_on_roll(self, credential: Credential) -> bool:
         """Return whether `credential` is the final code of a member."""
         voter_index, electorate = credential.voter_index, self._replay.electorate
-        public_key = credential.derive_signing_key(electorate.roll.election_id).public_key
+        public_key = self._reader.manifest.derive_voter_key(credential).public_key
         return (
             electorate.amendments.has_key(voter_index)
             and electorate.get_public_key(voter_index) == public_key

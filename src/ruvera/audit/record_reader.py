@@ -4,8 +4,9 @@ import io
 import shutil
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import IO, TypeVar, cast
@@ -27,8 +28,8 @@ _READ_BUFFER_BYTES = 1 << 20
 _ZIP_ENCRYPTED_FLAG = 1
 
 
-class RecordReader:
-    """The unverified content of a record. Its files stay open until `exit_stack` closes."""
+class RecordFiles:
+    """The files of a record of any version. They stay open until `exit_stack` closes."""
 
     def __init__(self, root: Path | zipfile.Path, exit_stack: ExitStack) -> None:
         self._root = root
@@ -36,13 +37,24 @@ class RecordReader:
         missing_names = [name for name in RECORD_FILES if not (root / name).is_file()]
         if missing_names not in ([], [RESULT_FILE]):
             raise VerificationError(f"record is missing {', '.join(missing_names)}")
-        try:
-            self.result = None if missing_names else self._read_result()
-            self.manifest = decode_manifest(self._read_document(MANIFEST_FILE))
-        except InputError as error:
-            raise VerificationError(str(error)) from error
-        checkpoint_data = self._read_document(CHECKPOINT_FILE)
-        self.checkpoint = _decode_json(checkpoint_data, Checkpoint, CHECKPOINT_FILE)
+        self._has_result = not missing_names
+
+    def read_manifest(self, decode: Callable[[bytes], T]) -> T:
+        """Return `decode` of the manifest file's content."""
+        with _treat_as_fault():
+            return decode(self._read_document(MANIFEST_FILE))
+
+    def read_result(self, result_type: type[T], latest_version: int) -> T | None:
+        """Return the content of the result file, if there is one."""
+        if not self._has_result:
+            return None
+        with _treat_as_fault():
+            data = self._read_document(RESULT_FILE)
+            return decode_versioned_json(data, result_type, latest_version, RESULT_FILE)
+
+    def read_checkpoint(self, checkpoint_type: type[T]) -> T:
+        """Return the content of the checkpoint file."""
+        return _decode_json(self._read_document(CHECKPOINT_FILE), checkpoint_type, CHECKPOINT_FILE)
 
     def read_lines(self, file_name: str, line_type: type[T]) -> Iterator[T]:
         """Yield each JSON line of `file_name`."""
@@ -53,23 +65,20 @@ class RecordReader:
             _check_size(line, description)
             yield _decode_json(line, line_type, description)
 
-    def extract_roll(self) -> Path:
+    def extract_roll(self, max_bytes: int) -> Path:
         """Return the path of the roll, or of a temporary copy, for worker processes to map."""
         path = self._root / ROLL_FILE
         if isinstance(path, Path):
             return path
         file_size = path.root.getinfo(ROLL_FILE).file_size
-        expected_size = compute_roll_file_size(self.manifest)
-        if file_size != expected_size:
-            raise VerificationError(f"{ROLL_FILE} has {file_size} bytes, expected {expected_size}")
+        if file_size > max_bytes:
+            raise VerificationError(
+                f"{ROLL_FILE} has {file_size} bytes, expected at most {max_bytes}"
+            )
         copy_path = Path(self._exit_stack.enter_context(TemporaryDirectory())) / ROLL_FILE
         with copy_path.open("wb") as stream:
             shutil.copyfileobj(self._open_file(ROLL_FILE), stream)
         return copy_path
-
-    def _read_result(self) -> ElectionResult:
-        data = self._read_document(RESULT_FILE)
-        return decode_versioned_json(data, ElectionResult, RESULT_VERSION, RESULT_FILE)
 
     def _open_file(self, file_name: str) -> IO[bytes]:
         stream = self._exit_stack.enter_context((self._root / file_name).open("rb"))
@@ -82,17 +91,35 @@ class RecordReader:
         return data
 
 
+class RecordReader:
+    """The unverified content of a record of the current version."""
+
+    def __init__(self, files: RecordFiles) -> None:
+        self.manifest = files.read_manifest(decode_manifest)
+        self.result = files.read_result(ElectionResult, RESULT_VERSION)
+        self.checkpoint = files.read_checkpoint(Checkpoint)
+        self.read_lines = files.read_lines
+        self.extract_roll = partial(files.extract_roll, compute_roll_file_size(self.manifest))
+
+
 @contextmanager
 def open_record(path: Path) -> Iterator[RecordReader]:
+    """Open the record of the current version at `path`."""
+    with open_record_files(path) as files:
+        yield RecordReader(files)
+
+
+@contextmanager
+def open_record_files(path: Path) -> Iterator[RecordFiles]:
     """Open the record directory or archive at `path`."""
     with ExitStack() as exit_stack:
         if path.is_dir():
-            yield RecordReader(path, exit_stack)
+            yield RecordFiles(path, exit_stack)
             return
         try:
             archive = exit_stack.enter_context(zipfile.ZipFile(path))
             _check_archive_members(archive)
-            yield RecordReader(zipfile.Path(archive), exit_stack)
+            yield RecordFiles(zipfile.Path(archive), exit_stack)
         except (
             zipfile.BadZipFile,
             zlib.error,
@@ -101,6 +128,14 @@ def open_record(path: Path) -> Iterator[RecordReader]:
             UnicodeDecodeError,
         ) as error:
             raise VerificationError(f"{path} is not an intact ZIP archive: {error}") from error
+
+
+@contextmanager
+def _treat_as_fault() -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise VerificationError(str(error)) from error
 
 
 def _check_archive_members(archive: zipfile.ZipFile) -> None:

@@ -1,6 +1,8 @@
 """A small proof that an election's result is decrypted, so that its keys are no longer needed."""
 
+from collections.abc import Iterable
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -15,6 +17,8 @@ from ruvera.election.receipt import verify_proven_entry
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
 from ruvera.errors import VerificationError
+
+T = TypeVar("T")
 
 RESULT_PROOF_VERSION = 1
 # A proof has about 50 MB at the maximum of 1,000 servers.
@@ -49,14 +53,25 @@ def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False
 
 def verify_result_proof(path: Path) -> Manifest:
     """Return the manifest of the election whose result the file at `path` proves."""
-    data = read_bounded_file(path, "result proof", MAX_RESULT_PROOF_BYTES)
-    proof = decode_versioned_json(data, ResultProof, RESULT_PROOF_VERSION, f"result proof {path}")
+    proof = read_result_proof(path, ResultProof)
     manifest = decode_manifest(proof.manifest)
-    entries = [verify_proven_entry(manifest, share) for share in proof.shares]
+    check_share_count(
+        path, manifest, [verify_proven_entry(manifest, share) for share in proof.shares]
+    )
+    return manifest
+
+
+def read_result_proof(path: Path, proof_type: type[T]) -> T:
+    """Return the unverified content of the proof file at `path`."""
+    data = read_bounded_file(path, "result proof", MAX_RESULT_PROOF_BYTES)
+    return decode_versioned_json(data, proof_type, RESULT_PROOF_VERSION, f"result proof {path}")
+
+
+def check_share_count(path: Path, manifest: Manifest, entries: Iterable[object]) -> None:
+    """Require enough decryption shares among the committed `entries` of the proof at `path`."""
     share_count = len({entry.server for entry in entries if isinstance(entry, DecryptionShared)})
     if share_count < manifest.decryption_threshold:
         raise VerificationError(
             f"{path} has {share_count} of the {manifest.decryption_threshold} required "
             "decryption shares"
         )
-    return manifest

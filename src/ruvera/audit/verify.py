@@ -31,7 +31,7 @@ from ruvera.text.count_format import format_count
 ProgressCallback = Callable[[int, int], None]
 
 # A worker process starts in about the time that this many ballots take to verify.
-_MIN_BALLOTS_PER_PROCESS = 500
+MIN_BALLOTS_PER_PROCESS = 500
 
 
 class MissingResultFileError(VerificationError):
@@ -97,7 +97,7 @@ def open_verified_record(
         roll = _open_verified_roll(manifest, roll_path)
         replay = LedgerReplay(reader, roll)
         state, verified_ballot_count = replay.state, 0
-        process_count = ballot_count // _MIN_BALLOTS_PER_PROCESS
+        process_count = ballot_count // MIN_BALLOTS_PER_PROCESS
         for batch_ballot_count in verify_all_evidence(
             state.amendments, roll_path, replay.replay_entries(), process_count
         ):
@@ -118,13 +118,18 @@ def verify_record_is_complete(path: Path, *, allows_lost_evidence: bool = False)
     """Return the record's manifest if it has a whole ledger, its evidence and a result."""
     with open_record(path) as reader:
         lost_count = len(verify_ledger(reader, None, verify_evidence_digests).unverified_subtotals)
-    if lost_count and not allows_lost_evidence:
+    check_lost_evidence(path, lost_count, is_allowed=allows_lost_evidence)
+    return reader.manifest
+
+
+def check_lost_evidence(path: Path, lost_count: int, *, is_allowed: bool) -> None:
+    """Raise VerificationError if the record at `path` must not justify the erasure of keys."""
+    if lost_count and not is_allowed:
         raise VerificationError(
             f"{path} lacks the evidence of {format_count(lost_count, 'subtotal')}, and a server "
             "without its keys cannot supply it. Start every stopped server with its disk and "
             "export again, or pass --allow-lost-evidence if those disks are lost"
         )
-    return reader.manifest
 
 
 def verify_ledger(
@@ -136,20 +141,45 @@ def verify_ledger(
 
     This establishes who is counted, but is no audit. It is fast enough for a one-core server.
     """
-    _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
-    replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
-    for item in replay.replay_entries():
-        check_evidence(item)
+    replay = replay_ledger(reader, expected_manifest_digest, check_evidence)
     _verify_result(reader.result, replay.state)
     return replay
 
 
-def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes | None) -> None:
-    fingerprint = reader.manifest.digest.hex()
-    if expected_digest is not None and expected_digest.hex() != fingerprint:
+def replay_ledger(
+    reader: RecordReader,
+    expected_manifest_digest: bytes | None,
+    check_evidence: Callable[[SubtotalEvidence], None] = lambda _: None,
+) -> LedgerReplay:
+    """Do `verify_ledger`, except for its check of the result."""
+    _verify_manifest_and_checkpoint(reader, expected_manifest_digest)
+    replay = LedgerReplay(reader, _open_verified_roll(reader.manifest, reader.extract_roll()))
+    for item in replay.replay_entries():
+        check_evidence(item)
+    return replay
+
+
+def build_ledger_result(state: ElectionState) -> ElectionResult | None:
+    """Return the result that `state` has decrypted, if any."""
+    if state.counts is None:
+        return None
+    return build_result(
+        state.manifest, Tally(state.ballot_count, (state.counts,)), state.amendments.member_count
+    )
+
+
+def verify_fingerprint(manifest: Manifest, expected_digest: bytes | None) -> None:
+    """Require that a record's `manifest` has `expected_digest`, unless that is None."""
+    if expected_digest is not None and expected_digest != manifest.digest:
         raise VerificationError(
-            f"{MANIFEST_FILE} has the fingerprint {fingerprint}, expected {expected_digest.hex()}"
+            f"{MANIFEST_FILE} has the fingerprint {manifest.digest.hex()}, "
+            f"expected {expected_digest.hex()}"
         )
+
+
+def _verify_manifest_and_checkpoint(reader: RecordReader, expected_digest: bytes | None) -> None:
+    verify_fingerprint(reader.manifest, expected_digest)
+    fingerprint = reader.manifest.digest.hex()
     if reader.result is not None and reader.result.manifest_digest != fingerprint:
         raise VerificationError(
             f"{MANIFEST_FILE} has the fingerprint {fingerprint}, but {RESULT_FILE} has "
@@ -176,13 +206,11 @@ def _verify_result(
     result: ElectionResult | None, state: ElectionState, message_prefix: str = ""
 ) -> ElectionResult:
     """Return the verified `result`. `message_prefix` starts the error if the ledger has none."""
-    if state.counts is None:
+    if (expected := build_ledger_result(state)) is None:
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
         raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
     if result is None:
         raise MissingResultFileError(f"record is missing {RESULT_FILE}")
-    tally = Tally(state.ballot_count, (state.counts,))
-    expected = build_result(state.manifest, tally, state.amendments.member_count)
     for index, items in enumerate(zip(result.questions, expected.questions, strict=False)):
         prefix = (
             f"{RESULT_FILE}, question {index + 1}" if len(expected.questions) > 1 else RESULT_FILE

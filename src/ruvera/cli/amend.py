@@ -16,6 +16,7 @@ from ruvera.admin.helpdesk import find_amended_members
 from ruvera.admin.member import Member, is_email_address, normalize_text, validate_member
 from ruvera.admin.member_columns import NameColumns
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
+from ruvera.archive.amendments import read_lost_amendments
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
 from ruvera.cli.checkpoint_file import detect_rollback
@@ -24,6 +25,10 @@ from ruvera.cli.client_support import (
     get_election_directory,
     manifest_option,
     print_line,
+)
+from ruvera.cli.election_format import (
+    any_manifest_option,
+    is_archived,
 )
 from ruvera.cli.ledger_source import open_ledger_source, record_option
 from ruvera.client.amendments import AmendmentRejectedError
@@ -214,13 +219,16 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
 
 
 @amend_group.command("list")
-@manifest_option
+@any_manifest_option
 @officer_support.optional_codes_option
 @record_option
 def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Path | None) -> None:
     """Print the amendments and their effect; with --codes, also the members' IDs."""
     log = open_ledger_source(manifest, record_path).get_amendments()
-    losses = _open_history(manifest).read_document().lost
+    if is_archived(manifest):
+        losses = read_lost_amendments(get_election_directory().resolve().parent, manifest)
+    else:
+        losses = _open_history(manifest).read_document().lost
     member_ids = find_amended_members(codes, log, losses) if codes else {}
     for amendment in log.entries:
         _print_entry(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))

@@ -11,12 +11,13 @@ from ruvera.audit.verify import (
     MissingResultFileError,
     ProgressCallback,
     VerificationReport,
-    verify_record,
 )
 from ruvera.cli.client_support import print_line
+from ruvera.cli.election_format import (
+    select_record_format,
+)
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.cli.result_output import print_question_results
-from ruvera.election.receipt import load_receipt
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
 from ruvera.page.translation import load_english
@@ -63,14 +64,13 @@ def verify_election(
     status is 0 for a valid record, and 3 if its only defects are lost evidence, or a rollback that
     no recovery followed.
     """
+    election_format = select_record_format(record_path)
+    receipts = [election_format.load_receipt(path) for path in receipt_paths]
     try:
-        report = verify_record(
-            record_path,
-            create_progress_printer(),
-            expected_manifest_digest=fingerprint,
-            receipts=[load_receipt(path) for path in receipt_paths],
-            allows_lost_evidence=True,
-        )
+        with election_format.open_verified_record(
+            record_path, create_progress_printer(), fingerprint, receipts
+        ) as record:
+            report = record.report
     except MissingResultFileError as error:
         raise VerificationError(
             f"no faulty item was found, but the {error}. Its ledger has a result, so export it "

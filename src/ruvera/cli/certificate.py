@@ -6,15 +6,17 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from ruvera.audit.publication import FINAL_DIRECTORY, write_final_data
+from ruvera.audit.publication import FINAL_DIRECTORY
 from ruvera.audit.record_link import check_record_url, write_record_link
-from ruvera.audit.verify import open_verified_record
 from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
+from ruvera.cli.election_format import (
+    load_any_manifest,
+    select_record_format,
+)
 from ruvera.cli.page import resolve_translations, translation_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import stage_directory
-from ruvera.election.manifest import load_manifest
 from ruvera.errors import InputError
 from ruvera.page.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.page.site import load_site_translations
@@ -80,14 +82,17 @@ def certify_result(
     with ExitStack() as stack:
         certificate_directory = stack.enter_context(stage_directory(output_directory))
         if site_directory is not None:
-            site_fingerprint = load_manifest(site_directory).digest
+            site_fingerprint = load_any_manifest(site_directory).digest
             if fingerprint not in (None, site_fingerprint):
                 raise InputError(f"{site_directory} has the fingerprint {site_fingerprint.hex()}")
             fingerprint = site_fingerprint
             final_directory = stack.enter_context(stage_directory(final_path))
             translations = translations or load_site_translations(site_directory)
+        election_format = select_record_format(record_path)
         record = stack.enter_context(
-            open_verified_record(record_path, create_progress_printer(), fingerprint)
+            election_format.open_verified_record(
+                record_path, create_progress_printer(), fingerprint, ()
+            )
         )
         certificate = replace(
             record.report.certificate,
@@ -98,7 +103,7 @@ def certify_result(
         write_certificate(certificate, certificate_directory, translations)
         if site_directory is not None:
             write_certificate(certificate, final_directory, translations)
-            write_final_data(record, final_directory)
+            election_format.write_final_data(record, final_directory)
             write_record_link(record_path, record_url, final_directory)
     print_report(record.report, is_expected=fingerprint is not None)
     click.echo(f"\nCertificate: {output_directory / CERTIFICATE_PAGE_FILE}")

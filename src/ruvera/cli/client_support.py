@@ -1,8 +1,10 @@
 """Options and output that several commands share."""
 
+from collections.abc import Callable
 from pathlib import Path
 
 import click
+from click.decorators import FC
 
 from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import Manifest, load_manifest
@@ -12,28 +14,39 @@ from ruvera.text.time_format import format_time as format_time
 _ELECTION_DIRECTORY_KEY = "ruvera.election_directory"
 
 
-def _load_manifest_option(
-    context: click.Context, _parameter: click.Parameter, path: Path
-) -> Manifest:
-    context.meta[_ELECTION_DIRECTORY_KEY] = path if path.is_dir() else path.parent
-    return load_manifest(path)
+def create_manifest_option(load: Callable[[Path], Manifest]) -> Callable[[FC], FC]:
+    """Return the option --election, whose value is `load` of its path."""
+
+    def load_option(context: click.Context, _parameter: click.Parameter, path: Path) -> Manifest:
+        context.meta[_ELECTION_DIRECTORY_KEY] = path if path.is_dir() else path.parent
+        return load(path)
+
+    return click.option(
+        "--election",
+        "manifest",
+        required=True,
+        type=click.Path(exists=True, path_type=Path),
+        is_eager=True,  # The callback of --server reads the manifest.
+        callback=load_option,
+        help="Election directory, or the path of its manifest.json.",
+    )
 
 
-manifest_option = click.option(
-    "--election",
-    "manifest",
-    required=True,
-    type=click.Path(exists=True, path_type=Path),
-    is_eager=True,  # The callback of --server reads the manifest.
-    callback=_load_manifest_option,
-    help="Election directory, or the path of its manifest.json.",
-)
+manifest_option = create_manifest_option(load_manifest)
 code_option = click.option(
     "--code",
     envvar="RUVERA_CODE",
     show_envvar=True,
     help="Voting code or personal link. Omit it to get a prompt, which keeps the code out of "
     "the shell history and the process list.",
+)
+state_option = click.option(
+    "--state",
+    "state_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=lambda: click.get_app_dir("ruvera"),
+    show_default="~/.config/ruvera",
+    help="Directory of the device state.",
 )
 json_option = click.option("--json", "use_json", is_flag=True, help="Print JSON.")
 

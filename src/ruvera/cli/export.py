@@ -5,15 +5,16 @@ from pathlib import Path
 import click
 
 from ruvera.audit.export import export_record
-from ruvera.cli.client_support import manifest_option
-from ruvera.cli.path_types import DIRECTORY
+from ruvera.cli.data_export import export_data_directories
+from ruvera.cli.election_format import any_manifest_option, is_archived
+from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import run_until_terminated
-from ruvera.election.manifest import Manifest
+from ruvera.election.manifest import Manifest, OlderManifestError
 from ruvera.text.count_format import format_count
 
 
 @click.command("export")
-@manifest_option
+@any_manifest_option
 @click.option(
     "--output",
     "output_directory",
@@ -34,10 +35,44 @@ from ruvera.text.count_format import format_count
     metavar="COUNT",
     help="Write the record without the evidence of up to COUNT subtotals that cannot be obtained.",
 )
+@click.option(
+    "--data",
+    "reads_directories",
+    is_flag=True,
+    help="Use no network, and read the data DIRECTORY of each stopped server or mirror.",
+)
+@click.argument("data_directories", metavar="[DIRECTORY]...", nargs=-1, type=EXISTING_DIRECTORY)
+@click.option(
+    "--receipt",
+    "receipt_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="With --data: a receipt that confirms the entries up to its own. May be repeated.",
+)
 def export_election(
-    manifest: Manifest, output_directory: Path, without_result: bool, declared_lost_count: int
+    manifest: Manifest,
+    output_directory: Path,
+    without_result: bool,
+    declared_lost_count: int,
+    reads_directories: bool,
+    data_directories: tuple[Path, ...],
+    receipt_paths: tuple[Path, ...],
 ) -> None:
-    """Download the record of a finished election."""
+    """Download the record of a finished election, or read it from stopped servers' directories."""
+    if reads_directories != bool(data_directories) or (receipt_paths and not reads_directories):
+        raise click.UsageError("--data needs a DIRECTORY, and DIRECTORY and --receipt need --data")
+    if reads_directories:
+        export_data_directories(
+            manifest,
+            data_directories,
+            receipt_paths,
+            output_directory,
+            include_result=not without_result,
+            declared_lost_count=declared_lost_count,
+        )
+        return
+    if is_archived(manifest):
+        raise OlderManifestError(manifest.version)
     entries = run_until_terminated(
         export_record(
             manifest,

@@ -10,7 +10,10 @@ from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
 from ruvera.admin.new_member import list_unknown_additions
 from ruvera.cli.checkpoint_file import detect_rollback
-from ruvera.cli.client_support import get_election_directory, manifest_option
+from ruvera.cli.client_support import get_election_directory
+from ruvera.cli.election_format import (
+    any_manifest_option,
+)
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
@@ -28,7 +31,7 @@ def helpdesk_group() -> None:
 
 @helpdesk_group.command("lookup")
 @click.argument("query_words", metavar="QUERY...", nargs=-1, required=True)
-@manifest_option
+@any_manifest_option
 @codes_option
 @record_option
 def look_up_member(
@@ -81,7 +84,7 @@ def _describe_vote(source: LedgerSource, voter_index: int | None, status: CodeSt
 
 
 @helpdesk_group.command("non-voters")
-@manifest_option
+@any_manifest_option
 @codes_option
 @click.option("--output", "output_path", required=True, type=FILE, help="New private CSV.")
 @click.option("--with-codes", is_flag=True, help="Include each member's code and link.")

@@ -11,8 +11,10 @@ from ruvera.admin.key_erasure import (
     has_erasure_begun,
     list_unfinished_elections,
 )
-from ruvera.audit.result_proof import create_result_proof, verify_result_proof
-from ruvera.audit.verify import verify_record_is_complete
+from ruvera.cli.election_format import (
+    select_proof_format,
+    select_record_format,
+)
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import create_file, encode_json_document
@@ -74,7 +76,9 @@ def prove_result(record_path: Path, output_path: Path, allows_lost_evidence: boo
     """Check a record once, and write a small file for `erase --proof` on every server."""
     interrupt_on_termination()
     with create_file(output_path) as stream:
-        proof = create_result_proof(record_path, allows_lost_evidence=allows_lost_evidence)
+        proof = select_record_format(record_path).create_result_proof(
+            record_path, allows_lost_evidence=allows_lost_evidence
+        )
         stream.write(encode_json_document(proof))
     click.echo(f"Wrote {output_path}. Keep the record: erased servers cannot export it again.")
 
@@ -109,9 +113,11 @@ def erase_keys(
         raise click.UsageError("pass --proof, --record or, for a cancelled election, --cancelled")
     paths = find_secret_key_files(key_directory)
     manifests = [
-        *map(verify_result_proof, proof_paths),
+        *(select_proof_format(path).verify_result_proof(path) for path in proof_paths),
         *(
-            verify_record_is_complete(path, allows_lost_evidence=allows_lost_evidence)
+            select_record_format(path).verify_record_is_complete(
+                path, allows_lost_evidence=allows_lost_evidence
+            )
             for path in record_paths
         ),
     ]

@@ -7,6 +7,10 @@ from typing import Protocol, TypeVar
 import click
 
 from ruvera.cli.api_query import query_api
+from ruvera.cli.election_format import (
+    is_archived,
+    select_format,
+)
 from ruvera.cli.path_types import EXISTING_PATH
 from ruvera.client.api import ApiClient, UnreachableError
 from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
@@ -66,6 +70,11 @@ class _ServerLedger:
         return self._query_servers(lambda api: api.is_on_roll(credential))
 
     def _query_servers(self, request: Callable[[ApiClient], Awaitable[T]]) -> T:
+        if is_archived(self._manifest):
+            raise UnreachableError(
+                f"this release queries no server of an election of version "
+                f"{self._manifest.version}; pass --record, or use release 0.5.0 while it runs"
+            )
         try:
             return query_api(self._manifest, self._server_index, request)
         except UnreachableError as error:
@@ -82,7 +91,6 @@ def open_ledger_source(
         return _ServerLedger(manifest, server_index)
     if server_index is not None:
         raise click.UsageError("--record and --server are mutually exclusive")
-    # The verifier's imports would slow down every look-up during the vote.
-    from ruvera.audit.record_ledger import open_record_ledger
-
-    return click.get_current_context().with_resource(open_record_ledger(record_path, manifest))
+    record_ledger = select_format(manifest).open_record_ledger(record_path, manifest)
+    source: LedgerSource = click.get_current_context().with_resource(record_ledger)
+    return source

@@ -9,8 +9,10 @@ import click
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.csv_output import unescape_cell
 from ruvera.cli.client_support import get_election_directory, print_line
+from ruvera.cli.election_format import (
+    select_format,
+)
 from ruvera.cli.path_types import EXISTING_FILE
-from ruvera.election.roll import Roll
 from ruvera.errors import InputError
 
 FILE = click.Path(dir_okay=False, path_type=Path)
@@ -29,7 +31,7 @@ def _load_codes_option(
         return None
     codes = open_codes_file(path)
     if manifest := context.params.get("manifest"):
-        codes.check_election(manifest, Roll.open(get_election_directory()))
+        codes.check_election(manifest, select_format(manifest).open_roll(get_election_directory()))
     return codes
 
 

@@ -5,18 +5,25 @@ import os
 import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import cast
 
 import click
 
+from ruvera.archive.receipt import load_device_receipt
 from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
     code_option,
     get_election_directory,
     json_option,
-    manifest_option,
     print_json,
     print_line,
     prompt_code,
+    state_option,
+)
+from ruvera.cli.election_format import (
+    any_manifest_option,
+    is_archived,
+    select_format,
 )
 from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
 from ruvera.client.api import ApiError, UnreachableError
@@ -26,8 +33,8 @@ from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.files import write_new_file
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
-from ruvera.election.receipt import Receipt, encode_receipt, load_receipt, verify_receipt
-from ruvera.election.roll import ROLL_FILE, Roll, verify_membership
+from ruvera.election.receipt import Receipt, encode_receipt
+from ruvera.election.roll import ROLL_FILE, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
 
 _UNKNOWN_CODE_MESSAGE = "this voting code is not on the roll of this election"
@@ -73,7 +80,7 @@ output_option = click.option(
 
 
 @click.command(short_help="Fetch and verify a receipt, or check a saved one.")
-@manifest_option
+@any_manifest_option
 @click.argument(
     "receipt_file", required=False, type=click.Path(exists=True, dir_okay=False, path_type=Path)
 )
@@ -81,6 +88,7 @@ output_option = click.option(
 @click.option("--voter", "voter_index", type=int, metavar="INDEX", help="Index on the roll.")
 @server_option
 @record_option
+@state_option
 @output_option
 @json_option
 def show_receipt(
@@ -90,6 +98,7 @@ def show_receipt(
     voter_index: int | None,
     server_index: int | None,
     record_path: Path | None,
+    state_directory: Path,
     output_path: Path | None,
     use_json: bool,
 ) -> None:
@@ -97,6 +106,8 @@ def show_receipt(
 
     A file is verified offline. The servers, if they answer, or --record then say whether its ballot
     is in the count. With both a file and a voter or code, the file must be that voter's receipt.
+    For an election of release 0.5.0 or earlier, the receipt that `ruvera vote` has stored in
+    --state replaces the servers'.
     """
     code_source = click.get_current_context().get_parameter_source("code")
     if voter_index is not None and code_source is click.core.ParameterSource.COMMANDLINE:
@@ -107,7 +118,11 @@ def show_receipt(
         credential = parse_code(prompt_code() if code is None else code)
         voter_index = credential.voter_index
     is_on_local_roll = None if credential is None else _check_local_roll(manifest, credential)
-    receipt = None if receipt_file is None else _load_voter_receipt(receipt_file, voter_index)
+    receipt = (
+        None if receipt_file is None else _load_voter_receipt(manifest, receipt_file, voter_index)
+    )
+    if is_archived(manifest) and not (receipt or record_path) and voter_index is not None:
+        receipt = cast(Receipt | None, load_device_receipt(state_directory, manifest, voter_index))
     try:
         if receipt is not None:
             source_name = "ledger" if record_path is None else "record"
@@ -139,7 +154,7 @@ def show_receipt(
 def summarize_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptSummary:
     """Verify `receipt` and return what it proves."""
     try:
-        details = verify_receipt(manifest, receipt)
+        details = select_format(manifest).verify_receipt(manifest, receipt)
     except VerificationError as error:
         raise VerificationError(f"the receipt is not valid: {error}") from error
     return ReceiptSummary(
@@ -165,8 +180,10 @@ def save_receipt(receipt: Receipt, output_path: Path) -> None:
     print_line(f"Saved the receipt to {output_path}", err=True)
 
 
-def _load_voter_receipt(path: Path, expected_voter_index: int | None) -> Receipt:
-    receipt = load_receipt(path)
+def _load_voter_receipt(
+    manifest: Manifest, path: Path, expected_voter_index: int | None
+) -> Receipt:
+    receipt: Receipt = select_format(manifest).load_receipt(path)
     if expected_voter_index not in (None, receipt.voter_index):
         raise InputError(
             f"{path} is a receipt of voter {receipt.voter_index}, expected {expected_voter_index}"
@@ -244,7 +261,7 @@ def _check_local_roll(manifest: Manifest, credential: Credential) -> bool | None
 
 
 def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credential) -> bool:
-    roll, voter_index = Roll.open(roll_path), credential.voter_index
+    roll, voter_index = select_format(manifest).open_roll(roll_path), credential.voter_index
     if voter_index >= manifest.roll_size:
         return False
     try:
@@ -252,7 +269,7 @@ def _is_on_local_roll(manifest: Manifest, roll_path: Path, credential: Credentia
         verify_membership(manifest, voter_index, public_key, roll.prove_membership(voter_index))
     except VerificationError as error:
         raise InputError(f"{roll_path} is damaged or belongs to another election") from error
-    return public_key == credential.derive_signing_key(manifest.election_id).public_key
+    return public_key == manifest.derive_voter_key(credential).public_key
 
 
 def _fetch_receipt(

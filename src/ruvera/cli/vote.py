@@ -17,6 +17,7 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
     prompt_code,
+    state_option,
 )
 from ruvera.cli.ledger_source import open_ledger_source
 from ruvera.cli.receipt import (
@@ -68,14 +69,7 @@ _STAGE_DESCRIPTIONS = {
 @click.option("--choice", help="Text of the option, in any case. Omit it to get a prompt.")
 @click.option("--resume", is_flag=True, help="Continue an interrupted vote with its stored choice.")
 @click.option("--region", help="Name of the nearest region, whose servers are tried first.")
-@click.option(
-    "--state",
-    "state_directory",
-    type=click.Path(file_okay=False, path_type=Path),
-    default=lambda: click.get_app_dir("ruvera"),
-    show_default="~/.config/ruvera",
-    help="Directory of the device state.",
-)
+@state_option
 @output_option
 @json_option
 def cast_vote(

@@ -25,8 +25,6 @@ READ_TIMEOUT_S = 30.0
 _STATE_FILE = "state.bin"
 _TEMPORARY_FILE = "state.new"
 _CHECKSUM_SIZE = 32
-# Before 0.5.0 the file was the state itself: a MessagePack map with this first key.
-_UNFRAMED_STATE_KEY = b"\xa7version"
 
 
 class StateStore(Protocol):
@@ -93,12 +91,8 @@ class FileStateStore:
         """Return the last saved state, or None. It is empty if both copies are damaged."""
         if not self.path.exists():
             return None
-        data = self.path.read_bytes()
-        for record in (data[: len(data) // 2], data[len(data) // 2 :]):
-            if sha256(record[_CHECKSUM_SIZE:]).digest() == record[:_CHECKSUM_SIZE]:
-                return record[_CHECKSUM_SIZE:]
-        if data.startswith(_UNFRAMED_STATE_KEY, 1):
-            return data
+        if (state := decode_state_file(self.path.read_bytes())) is not None:
+            return state
         logger.warning("the device state in %s is damaged; its cast cannot be resumed", self.path)
         return b""
 
@@ -120,6 +114,19 @@ class FileStateStore:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def get_state_path(state_directory: Path, manifest: Manifest, voter_index: int) -> Path:
+    """Return the state file of `voter_index` in the election of `manifest`."""
+    return state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}" / _STATE_FILE
+
+
+def decode_state_file(data: bytes) -> bytes | None:
+    """Return the first intact copy of the state in the file content `data`, if any."""
+    for record in (data[: len(data) // 2], data[len(data) // 2 :]):
+        if sha256(record[_CHECKSUM_SIZE:]).digest() == record[:_CHECKSUM_SIZE]:
+            return record[_CHECKSUM_SIZE:]
+    return None
 
 
 def load_state(store: StateStore) -> bytes | None:
@@ -146,7 +153,7 @@ def open_file_store(
 
     Two processes with one state could be made to accept two rosters or to confirm two sets.
     """
-    directory = state_directory / f"{manifest.digest.hex()[:16]}-voter-{voter_index}"
+    directory = get_state_path(state_directory, manifest, voter_index).parent
     with closing(_read_with_timeout(lambda: FileStateStore(directory))) as store:
         store.lock_directory()
         yield store

@@ -1,13 +1,16 @@
 """The manifest: the public, immutable definition of one election."""
 
 import re
+from collections.abc import Callable
 from functools import cached_property
 from hashlib import sha256
 from pathlib import Path
 
 import msgspec
 
+from ruvera.crypto.signing import SigningKey
 from ruvera.election.ballot_layout import BallotLayout
+from ruvera.election.credentials import Credential
 from ruvera.election.files import (
     decode_document_version,
     decode_versioned_json,
@@ -34,6 +37,14 @@ _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
 class OlderManifestError(InputError):
     """The manifest is of an earlier release, whose stored files this release only reads."""
+
+    def __init__(self, version: int) -> None:
+        super().__init__(
+            f"the manifest has version {version}, and this release runs only elections of version "
+            f"{MANIFEST_VERSION}. Finish this election with release 0.5.0, or have the officer "
+            "create a new one with this release. `ruvera verify`, `receipt` and `export --data` "
+            "still read its files"
+        )
 
 
 class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -86,9 +97,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             )
         if not 1 <= self.roll_size <= MAX_ROLL_SIZE:
             raise InputError(f"roll_size is {self.roll_size}, expected 1 to {MAX_ROLL_SIZE}")
-        for name, expected_size in ("election_id", ELECTION_ID_SIZE), ("roll_root", ROLL_HASH_SIZE):
-            if (size := len(getattr(self, name))) != expected_size:
-                raise InputError(f"{name} has {size} bytes, expected {expected_size}")
+        self._validate_roll_identifiers()
         if not 0 < self.grace_s <= MAX_GRACE_S:
             raise InputError(f"grace_s is {self.grace_s}, expected over 0 and up to {MAX_GRACE_S}")
         max_fault_limit = (self.server_count - 1) // 4
@@ -158,6 +167,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             return min(4, (self.server_count - 1) // 4)
         return self.malicious_server_count
 
+    def derive_voter_key(self, credential: Credential) -> SigningKey:
+        """Return the key of `credential` in this election."""
+        return credential.derive_signing_key(self.election_id)
+
+    def _validate_roll_identifiers(self) -> None:
+        for name, expected_size in ("election_id", ELECTION_ID_SIZE), ("roll_root", ROLL_HASH_SIZE):
+            if (size := len(getattr(self, name))) != expected_size:
+                raise InputError(f"{name} has {size} bytes, expected {expected_size}")
+
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
@@ -167,11 +185,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
 def decode_manifest(data: bytes) -> Manifest:
     """Return the manifest in `data`, or raise InputError."""
     if (version := decode_document_version(data, MANIFEST_VERSION, "manifest")) < MANIFEST_VERSION:
-        raise OlderManifestError(
-            f"the manifest has version {version}, and this release runs only elections of version "
-            f"{MANIFEST_VERSION}. Finish this election with release 0.5.0, or have the officer "
-            "create a new one with this release"
-        )
+        raise OlderManifestError(version)
     manifest = decode_versioned_json(data, Manifest, MANIFEST_VERSION, "manifest")
     # One encoding for each manifest keeps `digest` equal to the output of sha256sum.
     if sha256(data).digest() != manifest.digest:
@@ -179,14 +193,14 @@ def decode_manifest(data: bytes) -> Manifest:
     return manifest
 
 
-def load_manifest(path: Path) -> Manifest:
+def load_manifest(path: Path, decode: Callable[[bytes], Manifest] = decode_manifest) -> Manifest:
     """Read the manifest from `path`, which is the file or the election directory."""
     manifest_path = path / MANIFEST_FILE if path.is_dir() else path
     data = read_bounded_file(manifest_path, "manifest", MAX_MANIFEST_BYTES)
     try:
-        return decode_manifest(data)
+        return decode(data)
     except InputError as error:
-        raise type(error)(f"{manifest_path}: {error}") from error
+        raise InputError(f"{manifest_path}: {error}") from error
 
 
 def validate_slot_count(questions: tuple[Question, ...]) -> None:

@@ -9,6 +9,7 @@ from ruvera.election.checkpoint import ProvenEntry, hash_ledger_leaf, verify_che
 from ruvera.election.entries import (
     ElectionOpened,
     Entry,
+    Subtotal,
     SubtotalCommitted,
     decode_entry,
     decode_verdict,
@@ -72,14 +73,20 @@ def verify_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptDetails:
     entry = verify_proven_entry(manifest, receipt.entry)
     if not isinstance(entry, SubtotalCommitted):
         raise VerificationError(f"ledger entry {ledger_index} is not a subtotal")
-    subtotal = entry.subtotal
-    if receipt.voter_index not in subtotal.voter_indexes:
+    return describe_counted_ballot(entry.subtotal, ledger_index, receipt.voter_index)
+
+
+def describe_counted_ballot(
+    subtotal: Subtotal, ledger_index: int, voter_index: int
+) -> ReceiptDetails:
+    """Return what the committed `subtotal` proves for `voter_index`, or raise VerificationError."""
+    if voter_index not in subtotal.voter_indexes:
         raise VerificationError(
-            f"voter {receipt.voter_index} is not in the subtotal of ledger entry {ledger_index}"
+            f"voter {voter_index} is not in the subtotal of ledger entry {ledger_index}"
         )
     return ReceiptDetails(
         cluster_id=subtotal.cluster_id,
-        commitment_digest=subtotal.get_commitment_digest(receipt.voter_index),
+        commitment_digest=subtotal.get_commitment_digest(voter_index),
         ledger_index=ledger_index,
         ballot_count=len(subtotal.voter_indexes),
     )

@@ -51,39 +51,46 @@ def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
     if entry is None or encode_entry(entry) != payload:
         entry_type, fields = RAW_ENTRY_TYPE, {"payload": payload.hex()}
     else:
-        entry_type, fields = str(entry.__struct_config__.tag), _convert_to_json(entry)
+        entry_type, fields = str(entry.__struct_config__.tag), convert_to_json(entry)
     return LedgerLine(
         index=index,
         type=entry_type,
         entry=fields,
-        verdict=_convert_to_json(decode_verdict(verdict)),
+        verdict=convert_to_json(decode_verdict(verdict)),
         leaf_hash=hash_ledger_leaf(payload, verdict).hex(),
     )
 
 
 def restore_ledger_entry(line: LedgerLine) -> tuple[bytes, bytes]:
     """Return the encoded entry and verdict of `line`. The caller checks `line.leaf_hash`."""
-    try:
-        if line.type == RAW_ENTRY_TYPE:
-            payload = bytes.fromhex(line.entry["payload"])
-        else:
-            payload = bytes([ENTRY_VERSION]) + encode([line.type, *_convert_from_json(line.entry)])
-        verdict = encode(list(line.verdict.values()))
-    except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
-        raise VerificationError(f"a field is malformed: {error}") from error
+    payload, verdict = encode_line_fields(line, ENTRY_VERSION)
     expected_line = build_ledger_line(line.index, payload, verdict)
     if msgspec.structs.replace(expected_line, leaf_hash=line.leaf_hash) != line:
         raise VerificationError("its fields do not match its type")
     return payload, verdict
 
 
-def _convert_to_json(value: Any) -> Any:
+def encode_line_fields(line: LedgerLine, entry_version: int) -> tuple[bytes, bytes]:
+    """Return the payload and the verdict that the values of `line` encode, whatever their names."""
+    try:
+        if line.type == RAW_ENTRY_TYPE:
+            payload = bytes.fromhex(line.entry["payload"])
+        else:
+            payload = bytes([entry_version]) + encode([line.type, *_convert_from_json(line.entry)])
+        verdict = encode(list(line.verdict.values()))
+    except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
+        raise VerificationError(f"a field is malformed: {error}") from error
+    return payload, verdict
+
+
+def convert_to_json(value: Any) -> Any:
+    """Return the readable form of an entry, a verdict or one of their fields."""
     if isinstance(value, bytes):
         return value.hex()
     if isinstance(value, tuple):
-        return [item if isinstance(item, int) else _convert_to_json(item) for item in value]
+        return [item if isinstance(item, int) else convert_to_json(item) for item in value]
     if isinstance(value, Record):
-        return {name: _convert_to_json(getattr(value, name)) for name in value.__struct_fields__}
+        return {name: convert_to_json(getattr(value, name)) for name in value.__struct_fields__}
     return value
 
 

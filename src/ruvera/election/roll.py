@@ -17,7 +17,7 @@ from contextlib import closing
 from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, Self
 
 from ruvera.crypto.merkle import (
     MerkleTree,
@@ -65,7 +65,7 @@ class Roll:
         self.root = self._tree.get_root(self._tree.size)
 
     @classmethod
-    def open(cls, path: Path) -> "Roll":
+    def open(cls, path: Path) -> Self:
         """Map the roll at `path`, which is the file or its directory. Nothing is rehashed."""
         roll_path = path / ROLL_FILE if path.is_dir() else path
         try:
@@ -158,11 +158,10 @@ def verify_membership(
 
 def verify_voter_keys(manifest: Manifest, public_keys: Mapping[int, bytes], proof: bytes) -> None:
     """Raise VerificationError unless the manifest's roll has all `public_keys`, by voter index."""
-    leaf_hashes = {index: hash_leaf(key, ROLL_HASH_SIZE) for index, key in public_keys.items()}
+    hash_size = len(manifest.roll_root)
+    leaf_hashes = {index: hash_leaf(key, hash_size) for index, key in public_keys.items()}
     try:
-        verify_multiproof(
-            leaf_hashes, manifest.roll_size, proof, manifest.roll_root, ROLL_HASH_SIZE
-        )
+        verify_multiproof(leaf_hashes, manifest.roll_size, proof, manifest.roll_root, hash_size)
     except VerificationError as error:
         voters = " or ".join(map(str, public_keys))
         raise VerificationError(f"voter {voters} is not on the roll: {error}") from error

@@ -172,7 +172,8 @@ class _Handlers:
         return build_json_response(context.replica.prove_entry(context.state.opened_index))
 
     async def get_turnout(self, _: web.Request) -> web.Response:
-        return build_json_response(build_turnout(self._get_ready_context().state))
+        state = self._get_ready_context().state
+        return build_json_response(build_turnout(state.manifest, state.turnout))
 
     async def get_ledger(self, request: web.Request) -> web.Response:
         return self._build_page_response(request, views.build_ledger_page)
