@@ -112,6 +112,6 @@ def test_terminated_proof_leaves_no_file(record_path, tmp_path, monkeypatch):
         assert signal.getsignal(signal.SIGTERM) != signal.SIG_DFL
         signal.raise_signal(signal.SIGTERM)
 
-    monkeypatch.setattr("ruvera.cli.keys.create_result_proof", terminate_process)
+    monkeypatch.setattr("ruvera.audit.result_proof.verify_record_is_complete", terminate_process)
     result = run_command("keys", "prove-result", "--record", record_path, "--output", path)
     assert "Aborted" in result.stderr and not path.exists()

@@ -360,11 +360,12 @@ from pathlib import Path
 from unittest.mock import Mock
 from ruvera.cli import main, receipt
 from ruvera.client.voter import VoterClient
+from ruvera.election.receipt import load_receipt
 from ruvera.protocol.frames import Counted
 from tests.client.test_failover import MockConnection, RecentDealer
 
 async def open_connection(_server):
-    return MockConnection([Counted(receipt.load_receipt(Path("{tmp_path}/receipt.json")))], 0)
+    return MockConnection([Counted(load_receipt(Path("{tmp_path}/receipt.json")))], 0)
 
 VoterClient.__init__.__kwdefaults__.update(connector=open_connection, device_class=RecentDealer)
 if "file" == {failing_outputs!r}:
