@@ -114,7 +114,7 @@ def test_rejected_subtotal_recorded_as_accepted(record_path):
     assert "ledger entry 12" in message and "cluster_not_open" in message
 
 
-@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (22, "share"), (23, "share")])
+@pytest.mark.parametrize(("index", "field_name"), [(4, "proof"), (23, "share"), (24, "share")])
 def test_changed_key_or_decryption_proof(record_path, index, field_name):
     with edit_lines(record_path / "ledger.jsonl") as lines:
         lines[index]["entry"][field_name] = lines[index + 1]["entry"][field_name]

@@ -82,7 +82,7 @@ def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
     assert store.read_record() == ClosingRecord()
 
 
-def test_live_time_and_downtimes_are_stored(tmp_path):
-    record = ClosingRecord(live_time_s=1_800_000_100, downtimes_s=((1_800_000_000.123, 1.9e9),))
-    FileClosingStore(tmp_path, bytes(32)).update_record(lambda _: record)
-    assert FileClosingStore(tmp_path, bytes(32)).read_record() == record
+def test_live_time_and_downtimes_of_an_earlier_release_are_ignored(tmp_path):
+    data = '{"version": 3, "voted_term": 7, "live_time_s": 9, "downtimes_s": [[1.5, 8]]}'
+    (tmp_path / f"election-{bytes(32).hex()}.json").write_text(data)
+    assert FileClosingStore(tmp_path, bytes(32)).read_record() == ClosingRecord(voted_term=7)

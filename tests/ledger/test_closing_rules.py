@@ -1,4 +1,4 @@
-"""The ledger's rules for outages, the grace, recoveries and the close."""
+"""The ledger's rules for ticks, the grace, recoveries and the close."""
 
 from random import Random
 
@@ -12,10 +12,16 @@ from ruvera.election.entries import (
     GraceEnded,
     GraceStarted,
     Rejection,
+    VotingTicked,
 )
-from ruvera.ledger.outages import Outage, compute_grace_end_s
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, add_signature, add_statements, open_ledger
+from tests.support.ledgers import (
+    LedgerBuilder,
+    add_signature,
+    add_statements,
+    create_grace_tick,
+    open_ledger,
+)
 
 ELECTION = create_test_election(5, 60, opens_at_s=100, closes_at_s=1000, grace_s=300)
 GRACE_STARTED, GRACE_ENDED = GraceStarted(1_000_000), GraceEnded(1_300_000)
@@ -42,6 +48,8 @@ def test_grace_starts_and_ends_once_on_the_statements_of_a_majority(ledger):
     assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_PHASE
     indexes = []
     for entry in (GRACE_STARTED, GRACE_ENDED):
+        if entry is GRACE_ENDED:
+            check_quorum(ledger, create_grace_tick(ledger.state, 300), 3)
         check_quorum(ledger, entry, 3)
         indexes.append(len(ledger.log) - 1)
         assert get_rejection(ledger, entry) == Rejection.DUPLICATE
@@ -68,6 +76,8 @@ def test_no_cluster_opens_after_the_grace_but_open_ones_finish(ledger):
 
 def test_extension_returns_a_started_grace_to_open_and_voids_its_statements(ledger):
     ledger.start_grace()
+    old_tick = create_grace_tick(ledger.state, 300, 50)
+    assert get_rejection(ledger, old_tick) is None
     ledger.count_ballots(range(10))
     cluster_id = ledger.open_cluster(range(10, 20))
     assert ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=2000).is_accepted
@@ -78,72 +88,105 @@ def test_extension_returns_a_started_grace_to_open_and_voids_its_statements(ledg
     replayed = replace(add_statements(ELECTION, GRACE_STARTED), closes_at_ms=2_000_000)
     assert ledger.append_entry(replayed).rejection == Rejection.VERIFICATION_FAILED
     assert ledger.start_grace().is_accepted
+    assert get_rejection(ledger, old_tick) == Rejection.WRONG_TIME
+    assert get_rejection(ledger, GraceEnded(2_300_000)) == Rejection.WRONG_TIME
+    ledger.tick_grace(300)
     assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
     assert get_rejection(ledger, GraceEnded(2_300_001)) == Rejection.WRONG_TIME
     assert get_rejection(ledger, GraceEnded(2_300_000)) is None
     assert not ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=3000).is_accepted
 
 
-def test_only_the_downtime_of_a_majority_pauses_the_grace(ledger):
+def sign_grace_tick(ledger, live_s, pauses_s):
+    """Return a tick in which server i states `pauses_s[i]`."""
+    ticks = [
+        add_statements(ELECTION, create_grace_tick(ledger.state, live_s, pause_s), [server])
+        for server, pause_s in enumerate(pauses_s)
+    ]
+    return replace(
+        ticks[0],
+        pauses_ms=tuple(item.pauses_ms[0] for item in ticks),
+        statements=tuple(item.statements[0] for item in ticks),
+    )
+
+
+def test_grace_ends_after_its_live_time_and_the_median_pause(ledger):
+    assert ledger.tick_grace(2).rejection == Rejection.WRONG_PHASE
     ledger.start_grace()
-    ledger.report_downtime(0, 0, 1200)
-    ledger.report_downtime(1, 1100, 5000)
-    assert ledger.state.compute_grace_end_s() == 1300
-    ledger.report_downtime(2, 1050, 1150.5)
-    assert ledger.state.outages == [(1100, 1150.5)]
+    assert ledger.append_entry(sign_grace_tick(ledger, 298, [0, 50.6, 9000])).is_accepted
+    for entry in (GRACE_ENDED, GraceEnded(1_351_000)):
+        assert get_rejection(ledger, entry) == Rejection.WRONG_TIME
+    assert ledger.append_entry(sign_grace_tick(ledger, 300, [52, 0, 52])).is_accepted
     assert get_rejection(ledger, GRACE_ENDED) == Rejection.WRONG_TIME
-    assert get_rejection(ledger, GraceEnded(1_350_500)) == Rejection.WRONG_TIME
     assert get_rejection(ledger, GraceEnded(1_351_000)) is None
-    assert ledger.report_downtime(3, 1000, 2000).rejection == Rejection.WRONG_PHASE
+    assert ledger.tick_grace(302).rejection == Rejection.WRONG_PHASE
+    assert get_rejection(ledger, VotingTicked(b"", 0)) == Rejection.WRONG_PHASE
 
 
-def test_downtime_report_cannot_be_forged_replayed_or_empty(ledger):
-    report = entries.DowntimeReported(1, 0, 5, 6)
-    assert ledger.append_signed_entry(report, 0).rejection == Rejection.VERIFICATION_FAILED
-    assert ledger.append_signed_entry(report, 1).is_accepted
-    assert ledger.append_signed_entry(report, 1).rejection == Rejection.DUPLICATE
-    assert not ledger.append_signed_entry(replace(report, sequence=2), 1).is_accepted
-    for ended_at_s in (6, 7):
-        assert ledger.report_downtime(1, 7, ended_at_s).rejection == Rejection.WRONG_TIME
-    for sequence in (1, 2):
-        assert ledger.append_signed_entry(replace(report, sequence=sequence), 1).is_accepted
+def test_grace_tick_cannot_be_forged_or_replayed(ledger):
+    ledger.start_grace()
+    tick = sign_grace_tick(ledger, 4, [1, 2, 3])
+    for changes in (
+        {"live_ms": 6000},
+        {"pauses_ms": (1000, 9000, 3000)},
+        {"pauses_ms": (*tick.pauses_ms, 9000, 9000)},
+        {"pauses_ms": tick.pauses_ms[:1] * 3, "statements": tick.statements[:1] * 3},
+    ):
+        verdict = ledger.append_entry(replace(tick, **changes))
+        assert verdict.rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(tick).is_accepted
+    assert ledger.append_entry(tick).rejection == Rejection.DUPLICATE
+    assert ledger.tick_grace(2).rejection == Rejection.DUPLICATE
 
 
-def test_only_the_latest_four_downtimes_of_a_server_are_kept(ledger):
-    for start_s in range(200, 700, 100):
-        ledger.report_downtime(0, start_s, start_s + 1)
-    for server in (1, 2):
-        ledger.report_downtime(server, 0, 1000)
-    assert [outage.started_at_s for outage in ledger.state.outages] == [300, 400, 500, 600]
+def test_voting_tick_needs_2f_plus_1_statements_and_counts_once(ledger):
+    check_quorum(ledger, VotingTicked(b"", 7), 3)
+    assert get_rejection(ledger, VotingTicked(b"", 7)) == Rejection.DUPLICATE
+
+
+def test_no_tick_counts_from_before_a_recovery_or_until_voting_resumes(ledger):
+    def create_ticks():
+        return [VotingTicked(ledger.state.recovery_digest, 0), create_grace_tick(ledger.state, 2)]
+
+    ledger.start_grace()
+    old_ticks = create_ticks()
+    ledger.append_recovery(range(4))
+    assert {get_rejection(ledger, tick) for tick in create_ticks()} == {Rejection.AWAITING_OFFICER}
+    ledger.resume_voting()
+    assert {get_rejection(ledger, tick) for tick in old_ticks} == {Rejection.WRONG_PHASE}
+    assert {get_rejection(ledger, tick) for tick in create_ticks()} == {None}
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_outages_are_the_seconds_after_opening_in_which_a_majority_was_down(ledger, seed):
-    rng, down_seconds = Random(seed), [set() for _ in range(5)]
-    for server in rng.sample(range(5), counts=[4] * 5, k=20):
-        start_s = rng.randrange(80, 180)
-        end_s = start_s + rng.randint(1, 25)
-        ledger.report_downtime(server, start_s, end_s)
-        down_seconds[server].update(range(start_s, end_s))
-    expected = [s for s in range(100, 210) if sum(s in seconds for seconds in down_seconds) >= 3]
-    outages = ledger.state.outages
-    assert [s for start_s, end_s in outages for s in range(int(start_s), int(end_s))] == expected
-    assert len(outages) == sum(second - 1 not in expected for second in expected)
+def test_outages_are_the_intervals_without_a_tick_in_any_order_of_the_ticks(ledger, seed):
+    indexes = Random(seed).sample(range(20), 12)
+    ledger.tick_voting(*indexes)
+    expected = [100 + 30 * index for index in range(max(indexes)) if index not in indexes]
+    outages = ledger.state.voting_ticks.list_outages()
+    assert [
+        s for start_s, end_s in outages for s in range(int(start_s), int(end_s), 30)
+    ] == expected
+    assert len(outages) == sum(time_s - 30 not in expected for time_s in expected)
 
 
 @pytest.mark.parametrize(
-    ("outages", "expected_s"),
+    ("ticks", "expected_s"),
     [
-        ([(500, 900)], 1300),
-        ([(900, 1100)], 1400),
-        ([(1390, 1400), (1100, 1200)], 1410),
-        ([(1100, 1200), (1150, 1200)], 1400),
-        ([(1300, 1400), (1500, 1600)], 1300),
-        ([(1100, 3000), (3001, 9000)], 4900),
+        ([(100, 1.9), (300, 1.9)], 1300),
+        ([(100, 100), (300, 100)], 1400),
+        ([(100, 100), (290, 110), (300, 109)], 1410),
+        ([(300, 0), (302, 100)], 1300),
+        ([(100, 10), (300, 3000), (302, 40)], 1340),
+        ([(100, 3000), (102, 0), (300, 0)], 1300),
+        ([(100, 1900), (300, 7900)], 4900),
+        ([(298, 0)], 4900),
     ],
 )
-def test_outages_within_the_grace_pause_it_for_at_most_an_hour(outages, expected_s):
-    assert compute_grace_end_s(1000, 300, [Outage(*item) for item in outages]) == expected_s
+def test_pauses_within_the_grace_delay_its_end_by_at_most_an_hour(ledger, ticks, expected_s):
+    ledger.start_grace()
+    for live_s, pause_s in ticks:
+        assert ledger.tick_grace(live_s, pause_s).is_accepted
+    assert ledger.state.compute_grace_end_s() == expected_s
 
 
 def test_no_close_before_the_grace_and_every_cluster_have_ended(ledger):

@@ -25,7 +25,6 @@ def get_state_fields(state):
     return vars(state) | {
         "turnout": state.turnout.ballot_counts,
         "amendments": state.amendments.entries,
-        "outage_log": vars(state.outage_log),
         "exposures": vars(state.exposures),
         "failed_reservations": vars(state.failed_reservations),
         "_absences": vars(state._absences),

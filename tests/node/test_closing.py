@@ -13,8 +13,8 @@ from ruvera.election.checkpoint import verify_checkpoint
 from ruvera.election.closing_record import ClosingRecord
 from ruvera.election.entries import ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
-from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.statements import Statement, StatementBatch
 from ruvera.runtime import Table
@@ -317,4 +317,4 @@ def test_server_with_a_hung_key_directory_neither_signs_nor_decrypts(ceremony):
     [closing_entry] = ceremony.list_entries(ElectionClosed)
     assert leader not in {statement.server_index for statement in closing_entry.statements}
     assert leader not in {entry.server for entry in ceremony.list_entries(DecryptionShared)}
-    assert len(pending_writes) == 4  # One commit, one time, the root, and the decrypted root.
+    assert len(pending_writes) == 3  # One commit, the root, and the decrypted root.

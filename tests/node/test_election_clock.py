@@ -8,17 +8,16 @@ from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import GraceEnded, GraceStarted
 from ruvera.errors import VerificationError
-from ruvera.ledger.outages import (
+from ruvera.ledger.state import Phase
+from ruvera.ledger.ticks import MAX_GRACE_PAUSE_S, VOTING_TICK_INTERVAL_S, TimeRange
+from ruvera.node.lifecycle.clock import (
     EXTENSION_WINDOW_S,
     MAX_EXTENSION_WINDOW_COUNT,
-    MAX_GRACE_PAUSE_S,
-    Outage,
+    Period,
     compute_extension_deadline_s,
 )
-from ruvera.ledger.state import Phase
-from ruvera.node.lifecycle.clock import Period
-from ruvera.node.lifecycle.downtime import DowntimeReporter
 from ruvera.node.lifecycle.majority_time import LASTING_READING_COUNT, TimeReply
+from ruvera.node.lifecycle.ticker import Ticker
 from ruvera.serialization import Decoder, encode
 from tests.node.ceremony import Ceremony
 from tests.simulation.election import SimulatedElection
@@ -233,8 +232,14 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
         for server in ceremony.world.list_programs():
             if server.replica.is_ready:
                 assert server.clock.get_remaining_grace_s() == pytest.approx(remaining_s - 4, abs=7)
-    [outage] = ceremony.wait_for_leader().state.outages
-    assert [time_s - START_WALL_TIME_S for time_s in outage] == pytest.approx([start_s, 202], abs=3)
+    state = ceremony.wait_for_leader().state
+    [outage] = state.voting_ticks.list_outages()
+    assert 0 <= outage.started_at_s - START_WALL_TIME_S - start_s <= VOTING_TICK_INTERVAL_S
+    assert outage.ended_at_s == START_WALL_TIME_S + 200
+    [pause] = state.grace_ticks.list_pauses(state.closes_at_s)
+    assert [time_s - START_WALL_TIME_S for time_s in pause] == pytest.approx(
+        [max(start_s, CLOSE_S), 202], abs=4
+    )
     for time_s in range(210, 270):
         ceremony.run_until_time(time_s)
         for server in ceremony.world.list_programs():
@@ -250,10 +255,8 @@ def test_grace_pauses_while_the_ledger_is_down(ceremony, fault, failed_count, st
 def test_outage_that_begins_at_the_opening_pauses_the_grace(
     monkeypatch, fault, informed_count, has_ticked
 ):
-    is_tick_enabled, handle_tick = has_ticked, DowntimeReporter._handle_tick
-    monkeypatch.setattr(
-        DowntimeReporter, "_handle_tick", lambda self: is_tick_enabled and handle_tick(self)
-    )
+    is_tick_enabled, handle_tick = has_ticked, Ticker.measure_time
+    monkeypatch.setattr(Ticker, "measure_time", lambda self: is_tick_enabled and handle_tick(self))
     ceremony = Ceremony(5, open_s=0, close_s=CLOSE_S, grace_s=GRACE_S)
     states = [server.state for server in ceremony.world.list_programs()]
     ceremony.world.run_until(
@@ -270,17 +273,16 @@ def test_outage_that_begins_at_the_opening_pauses_the_grace(
 
 
 @pytest.mark.parametrize("server_count", [6])
-def test_grace_stays_paused_while_the_last_report_is_delayed(ceremony, monkeypatch):
+def test_grace_stays_paused_while_the_last_statement_is_delayed(ceremony, monkeypatch):
     ceremony.run_until_time(CLOSE_S + 20)
     leader_host, _, _, late_host, *lost_hosts = ceremony.list_hosts_from_leader()
     for host in lost_hosts:
         host.crash()
     late_host.pause()
-    monkeypatch.setattr(late_host.program.clock._downtime._submitter, "submit_if_due", bool)
+    monkeypatch.setattr(late_host.program.lifecycle.exchange, "_sources", [])
     ceremony.run_until_time(200)
     late_host.resume()
-    state = leader_host.program.state
-    ceremony.world.run_until(lambda: state.outage_log.get_report_count(leader_host.index), 30)
+    ceremony.world.run_until(lambda: leader_host.program.replica.is_live, 30)
     ceremony.world.run_for(1)
     assert leader_host.program.clock.get_remaining_grace_s() > 30
     ceremony.world.run_for(10)
@@ -304,8 +306,8 @@ def test_recovery_by_a_bare_quorum_with_empty_disks_pauses_the_grace(empty_count
     ceremony.wait_until_ready()
     ceremony.resume_voting()
     check_transition(ceremony, ceremony.world.now_s + GRACE_S, Period.GRACE, Period.CLOSED, 4)
-    [outage] = ceremony.wait_for_leader().state.outages
-    assert outage.started_at_s - START_WALL_TIME_S == pytest.approx(CLOSE_S - 8, abs=2)
+    [outage] = ceremony.wait_for_leader().state.voting_ticks.list_outages()
+    assert 0 <= outage.started_at_s - START_WALL_TIME_S - (CLOSE_S - 8) < VOTING_TICK_INTERVAL_S
 
 
 @pytest.mark.parametrize("crash_s", [CLOSE_S - 8, CLOSE_S + 2])
@@ -377,7 +379,7 @@ def test_extension_can_commit_after_an_outage_that_outlasts_the_pause(ceremony, 
 
 
 def test_repeated_outages_delay_the_close_by_a_bounded_time():
-    outages = [Outage(time_s - 5, time_s) for time_s in range(50, 5000, 50)]
+    outages = [TimeRange(time_s - 5, time_s) for time_s in range(50, 5000, 50)]
     expected_s = 1000 + 50 * MAX_EXTENSION_WINDOW_COUNT + EXTENSION_WINDOW_S
     assert compute_extension_deadline_s(1000, outages) == expected_s
     assert compute_extension_deadline_s(1000, outages[:10]) == 1000
@@ -396,14 +398,18 @@ def step_clocks(hosts, clock_offset_s):
 
 
 @pytest.mark.parametrize("server_count", [16])
-def test_step_of_all_clocks_ends_admission_within_one_fast_turn(
-    ceremony, server_count, fast_turn_s
+@pytest.mark.parametrize("step_s", [3600, 7200])
+def test_step_of_all_clocks_counts_as_an_outage_within_one_fast_turn(
+    ceremony, server_count, fast_turn_s, step_s
 ):
+    """Machines that were all paused see the same step, and their voters need the grace."""
     ceremony.run_until_time(OPEN_S)
-    step_clocks(ceremony.hosts, 3600)
+    step_clocks(ceremony.hosts, step_s)
     ceremony.world.run_for(fast_turn_s + 2)
+    assert ceremony.get_distinct_periods() == {Period.GRACE}
+    ceremony.world.run_for(GRACE_S if step_s <= MAX_GRACE_PAUSE_S else 0)
     assert all(server.clock.has_grace_expired() for server in ceremony.world.list_programs())
-    ceremony.run_until_time(OPEN_S + LASTING_READING_COUNT * server_count + 2)
+    ceremony.run_until_time(OPEN_S + LASTING_READING_COUNT * server_count + EXTENSION_WINDOW_S)
     assert ceremony.list_entries(GraceEnded)
 
 
@@ -450,12 +456,12 @@ def restart_with_one_slow_clock_and_one_stopped_server(ceremony):
 
 
 @pytest.mark.parametrize("server_count", [4])
-def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony):
+def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony, monkeypatch):
+    monkeypatch.setattr("ruvera.ledger.ticks.VotingTicks.get_proved_time_s", lambda _: 0.0)
     restart_with_one_slow_clock_and_one_stopped_server(ceremony)
     assert "clocks" in str(ceremony.hosts[0].program.lifecycle.describe_blocker())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K198: only half of all clocks agree")
 @pytest.mark.parametrize("server_count", [4])
 def test_slow_clock_beside_a_stopped_server_does_not_delay_the_close(ceremony):
     restart_with_one_slow_clock_and_one_stopped_server(ceremony)

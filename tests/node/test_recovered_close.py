@@ -6,8 +6,8 @@ from ruvera.consensus.excerpts import load_excerpt
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.closing_record import ClosingRecord, ExcerptKind
 from ruvera.election.entries import GraceStarted
-from ruvera.ledger.outages import EXTENSION_WINDOW_S
 from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from tests.node.ceremony import Ceremony
 from tests.simulation.mirrors import SimulatedMirror
 

@@ -17,12 +17,12 @@ from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.state import ElectionState
-from ruvera.node.lifecycle import live_time
+from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S, TimeRange
 from ruvera.node.node import TallyNode
 from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.protocol.outcome import CastResult, Outcome
-from ruvera.runtime import Put, Runtime, Storage, Table
+from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.workload import TraceRow
@@ -40,7 +40,6 @@ ROLL_SIZE = 1024
 VOTING_PERIOD_S = 86_400
 # The voting period starts before the run does, so that a small clock error refuses no voter.
 OPENED_BEFORE_START_S = 60
-KEY_GENERATION_TIMEOUT_S = 10
 CONNECT_RETRY_INTERVAL_S = 1.0
 
 
@@ -136,6 +135,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.timely_voter_counts: Counter[str] = Counter()  # by outcome, once there is a result
         self.unreachable_servers: set[int] = set()  # for devices only
         self.close_s: float = VOTING_PERIOD_S
+        self._skipped_ranges = [TimeRange(self.manifest.opens_at_s, START_WALL_TIME_S)]
         self._loop = VirtualEventLoop(self.world)
         self._tasks: dict[SimulatedDevice, asyncio.Task[None]] = {}
         self._election_key: Point | None = None
@@ -143,9 +143,6 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self._powered_off_servers: set[int] = set()
         for host in self.world.hosts:
             initialize_storage(host.disk, self.manifest)
-            # The opening time is backdated, which must not make a prompt key generation an outage.
-            live_time_s = int(START_WALL_TIME_S) + KEY_GENERATION_TIMEOUT_S
-            host.disk.write([Put(Table.METADATA, live_time.STORAGE_KEY, live_time_s.to_bytes(8))])
             host.start()
 
     def __exit__(self, *exception_info: object) -> None:
@@ -269,6 +266,23 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         step_s = self.close_s - self.world.now_s - delay_s
         step_wall_clocks(self.world, step_s)
         self.close_s -= step_s
+        now_s = self.world.wall_time_origin_s + self.world.now_s
+        self._skipped_ranges.append(TimeRange(now_s - step_s, now_s))
+
+    def omit_skipped_time(self, outages: list[TimeRange]) -> list[TimeRange]:
+        """Return `outages` without the time that no server ran through, and so has no ticks."""
+        for skipped_start_s, skipped_end_s in self._skipped_ranges:
+            parts = []
+            for start_s, end_s in outages:
+                if end_s <= skipped_start_s or start_s >= skipped_end_s:
+                    parts.append(TimeRange(start_s, end_s))
+                    continue
+                if start_s < skipped_start_s - VOTING_TICK_INTERVAL_S:
+                    parts.append(TimeRange(start_s, skipped_start_s))
+                if end_s > skipped_end_s + VOTING_TICK_INTERVAL_S:
+                    parts.append(TimeRange(skipped_end_s, end_s))
+            outages = parts
+        return outages
 
     def wait_until(self, predicate: Callable[[], object], timeout_s: float, goal: str) -> None:
         """Run until `predicate()` is true, or report that `goal` was not reached."""
@@ -316,6 +330,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         node = self._create_node(runtime, storage)
         self._powered_off_servers.discard(runtime.server_index)
         self.ledger.attach_node(node)
+        list_outages = node.clock.list_outages
+        node.clock.list_outages = lambda: self.omit_skipped_time(list_outages())
         node.start()
         return node
 

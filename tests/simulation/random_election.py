@@ -138,11 +138,11 @@ def _has_timed_out_after_outage(election: SimulatedElection, device: SimulatedDe
     """Return whether `device` got the `no_receipt` that an outage makes of `too_few_voters`."""
     if device.result is None or device.result.reason != "no_receipt":
         return False
-    state, voter = election.get_state(), device.row.voter_index
+    voter = device.row.voter_index
     cast_at_s = election.world.wall_time_origin_s + device.finish_s - CAST_TIMEOUT_S
     if not any(
         started_at_s - CAST_TIMEOUT_S < cast_at_s < ended_at_s + QUIET_PERIOD_S
-        for started_at_s, ended_at_s in state.outages
+        for started_at_s, ended_at_s in election.list_honest_nodes()[0].clock.list_outages()
     ):
         return False
     ended_clusters = {

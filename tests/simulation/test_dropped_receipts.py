@@ -16,7 +16,7 @@ from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.test_amendment_scenarios import submit_amendment
-from tests.simulation.test_outage_monitor import falsify_rounds
+from tests.simulation.test_live_list_monitor import falsify_rounds
 from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.ledgers import create_resumption
 

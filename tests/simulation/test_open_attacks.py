@@ -7,7 +7,6 @@ from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.entries import (
     AbortRequested,
     ClusterOpened,
-    DowntimeReported,
     ExposureProved,
     KeyShareConfirmed,
     encode_entry,
@@ -106,11 +105,9 @@ def test_ledger_does_not_grow_with_one_servers_valid_entries(is_attacked):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         initial_size, runtime = election.get_state().size, election.world.hosts[FOLLOWER].runtime
-        first_sequence = election.get_state().outage_log.get_report_count(FOLLOWER)
         for index in range(1000 if is_attacked else 0):
-            entry = DowntimeReported(FOLLOWER, first_sequence + index, 0, 1)
+            entry = ClusterOpened(index.to_bytes(32), FOLLOWER, (), ())
             payload = encode_entry(add_signature(election.configuration, entry, FOLLOWER))
             runtime.send(FIRST_LEADER, Submit(payload))
         election.world.run_for(3)
-        new_entries = election.ledger.entries[initial_size:]
-        assert sum(verdict.is_accepted for _, _, verdict in new_entries) < 500
+        assert len(election.ledger.entries) - initial_size < 500

@@ -57,6 +57,14 @@ def add_signature(
     return replace(entry, signature=election.identities[server_index].signing_key.sign(digest))
 
 
+def create_grace_tick(
+    state: ElectionState, live_s: float, pause_s: float = 0
+) -> entries.GraceTicked:
+    """Return an unsigned tick. `add_statements` repeats its one pause for each signer."""
+    times_ms = map(entries.convert_to_ms, (state.closes_at_s, live_s))
+    return entries.GraceTicked(state.recovery_digest, *times_ms, (entries.convert_to_ms(pause_s),))
+
+
 def add_statements(
     election: TestElection,
     entry: entries.JointEntry,
@@ -67,6 +75,10 @@ def add_statements(
     if server_indexes is None:
         server_indexes = range(manifest.quorum)
     digest = entries.compute_statement_digest(manifest.digest, entry)
+    if isinstance(entry, entries.GraceTicked):
+        server_indexes = list(server_indexes)
+        digest = entries.compute_signed_message(entry, digest, entry.pauses_ms[0])
+        entry = replace(entry, pauses_ms=entry.pauses_ms[:1] * len(server_indexes))
     return replace(entry, statements=sign_as_servers(election, digest, server_indexes))
 
 
@@ -291,12 +303,13 @@ class LedgerBuilder:
     def resume_voting(self) -> Verdict:
         return self.append_entry(create_resumption(self.state))
 
-    def report_downtime(self, server: int, started_at_s: float, ended_at_s: float) -> Verdict:
-        sequence = self.state.outage_log.get_report_count(server)
-        times_ms = map(entries.convert_to_ms, (started_at_s, ended_at_s))
-        return self.append_signed_entry(
-            entries.DowntimeReported(server, sequence, *times_ms), server
-        )
+    def tick_voting(self, *interval_indexes: int) -> None:
+        for index in interval_indexes:
+            entry = entries.VotingTicked(self.state.recovery_digest, index)
+            assert self.append_joint_entry(entry).is_accepted
+
+    def tick_grace(self, live_s: float, pause_s: float = 0) -> Verdict:
+        return self.append_joint_entry(create_grace_tick(self.state, live_s, pause_s))
 
     def start_grace(self) -> Verdict:
         closes_at_ms = entries.convert_to_ms(self.state.closes_at_s)
@@ -306,6 +319,8 @@ class LedgerBuilder:
         """End the grace, after starting it if necessary."""
         if self.state.grace_started_index is None:
             self.start_grace()
+        if not self.state.has_used_grace:
+            self.tick_grace(self.manifest.grace_s)
         ended_at_ms = entries.convert_to_ms(self.state.compute_grace_end_s())
         return self.append_joint_entry(entries.GraceEnded(ended_at_ms))
 
@@ -370,8 +385,7 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     ledger.append_signed_entry(entries.AbortRequested(ledger.open_cluster(range(26, 40)), 0), 0)
     ledger.append_recovery(range(election.manifest.quorum))
     ledger.resume_voting()
-    for server in range(3):
-        ledger.report_downtime(server, 100, 200)
+    ledger.tick_voting(0, 4)
     ledger.append_amendment(AmendmentKind.ADD, voter_index=40, public_key=bytes(32))
     ledger.append_amendment(AmendmentKind.EXTEND, closes_at_s=5_000_000_000)
     ledger.close_election()

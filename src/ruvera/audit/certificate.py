@@ -9,6 +9,7 @@ from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
+from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S
 from ruvera.text.time_format import format_time, load_time_zone
 
 CERTIFICATE_VERSION = 3
@@ -32,7 +33,7 @@ class CertifiedAmendment(msgspec.Struct, frozen=True):
 
 
 class CertifiedOutage(msgspec.Struct, frozen=True):
-    """A period in which a majority of servers had no live ledger."""
+    """A period without a tick. The outage lasted up to `outage_resolution_s` longer at each end."""
 
     started_at_s: float
     ended_at_s: float
@@ -79,6 +80,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     amendment_counts: dict[AmendmentKind, int]
     amendments: list[CertifiedAmendment]
     outages: list[CertifiedOutage]
+    outage_resolution_s: int | None = None
     recoveries: list[CertifiedRecovery]
     rollbacks: list[CertifiedRollback]
     is_officer_waived: bool
@@ -101,7 +103,12 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         unverified_subtotals=replay.unverified_subtotals,
         grace_ended_at_s=state.grace_ended_at_s,
         grace_ballot_count=state.grace_ballot_count,
-        outages=[CertifiedOutage(*outage) for outage in state.outages],
+        outages=[
+            CertifiedOutage(*outage)
+            for outage in state.voting_ticks.list_outages()
+            if outage.started_at_s < state.compute_grace_end_s()
+        ],
+        outage_resolution_s=VOTING_TICK_INTERVAL_S,
         recoveries=[
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])
             for index, servers, _ in state.recoveries

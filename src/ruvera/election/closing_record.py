@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, Protocol
+from typing import Protocol
 
 import msgspec
 from msgspec.structs import replace
@@ -40,7 +40,6 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     that root is final, and the server signs no log without it. It never votes in a term up to
     `voted_term` again, so no recovery reuses a term. A data directory whose first `committed_size`
     entries lack `committed_root` has been rolled back; `commit_proof` shows that commit to peers.
-    Up to the Unix time `live_time_s`, the server has reported all downtime, lastly `downtimes_s`.
     """
 
     version: int = CLOSING_RECORD_VERSION
@@ -51,8 +50,6 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     committed_size: Index = 0
     committed_root: Bytes32 = EMPTY_ROOT
     commit_proof: bytes = b""
-    live_time_s: Annotated[int, msgspec.Meta(ge=0, le=2**40)] = 0
-    downtimes_s: tuple[tuple[float, float], ...] = ()
 
     def record_commit(self, checkpoint: Checkpoint, proof: bytes) -> "ClosingRecord":
         """Store `checkpoint`'s prefix, and its term, in which this server may have cast no vote."""
@@ -85,6 +82,8 @@ class _StoredRecord(ClosingRecord, frozen=True):
     first_term: int = 0
     last_term: int = -1
     locked_term: int | None = None
+    live_time_s: int = 0
+    downtimes_s: tuple[tuple[float, float], ...] = ()
 
 
 RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
@@ -160,8 +159,6 @@ class FileClosingStore:
             committed_size=stored.committed_size,
             committed_root=stored.committed_root,
             commit_proof=stored.commit_proof,
-            live_time_s=stored.live_time_s,
-            downtimes_s=stored.downtimes_s,
         )
 
     def update_record(self, update: RecordUpdate) -> bool:

@@ -190,20 +190,31 @@ class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     statements: Statements = ()
 
 
-class DowntimeReported(Record, frozen=True, tag="downtime_reported"):
-    """A period in which `server` saw no live ledger. `sequence` counts its earlier reports."""
+class VotingTicked(Record, frozen=True, tag="voting_ticked"):
+    """Statements that the ledger was live in the `interval_index`-th 30 s after the opening."""
 
-    server: Index
-    sequence: Index
-    started_at_ms: UnixMs
-    ended_at_ms: UnixMs
-    signature: bytes = b""
+    recovery_digest: bytes
+    interval_index: Index
+    statements: Statements = ()
 
 
 class GraceStarted(Record, frozen=True, tag="grace_started"):
     """A majority's statements that `closes_at_ms` has passed. An extension supersedes it."""
 
     closes_at_ms: UnixMs
+    statements: Statements = ()
+
+
+class GraceTicked(Record, frozen=True, tag="grace_ticked"):
+    """A majority's statements that each was live for at least `live_ms` after `closes_at_ms`.
+
+    `pauses_ms` has, for each statement, the rest of the time that had passed since then.
+    """
+
+    recovery_digest: bytes
+    closes_at_ms: UnixMs
+    live_ms: UnixMs
+    pauses_ms: tuple[UnixMs, ...] = ()
     statements: Statements = ()
 
 
@@ -253,17 +264,25 @@ Entry = (
     | SubtotalCommitted
     | AbortRequested
     | ClusterAborted
-    | DowntimeReported
+    | VotingTicked
     | GraceStarted
+    | GraceTicked
     | GraceEnded
     | ElectionClosed
     | DecryptionShared
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
-SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested | DowntimeReported
+SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
-    ElectionOpened | ClusterAborted | GraceStarted | GraceEnded | OfficerWaived | ElectionClosed
+    ElectionOpened
+    | ClusterAborted
+    | VotingTicked
+    | GraceStarted
+    | GraceTicked
+    | GraceEnded
+    | OfficerWaived
+    | ElectionClosed
 )
 
 
@@ -394,9 +413,18 @@ def verify_signed_entry(manifest: Manifest, entry: SignedEntry, signer: int) -> 
 
 
 def compute_statement_digest(manifest_digest: bytes, entry: JointEntry) -> bytes:
-    """Return the message that each of `entry.statements` signs: all the other fields."""
+    """Return the digest of the fields on which all of `entry.statements` agree."""
+    if isinstance(entry, GraceTicked):
+        entry = msgspec.structs.replace(entry, pauses_ms=())
     unsigned_entry = msgspec.structs.replace(entry, statements=())
     return hash_fields("statement", manifest_digest, encode(unsigned_entry))
+
+
+def compute_signed_message(entry: JointEntry, statement_digest: bytes, pause_ms: int) -> bytes:
+    """Return what one statement signs: the digest and, in a GraceTicked, its signer's pause."""
+    if isinstance(entry, GraceTicked):
+        return hash_fields("grace-pause", statement_digest, pause_ms)
+    return statement_digest
 
 
 def convert_to_ms(time_s: float) -> int:

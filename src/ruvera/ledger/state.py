@@ -6,7 +6,6 @@ from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from enum import Enum
 from itertools import takewhile
-from math import ceil
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,13 +22,13 @@ from ruvera.election.entries import (
     ClusterReassigned,
     DealerAccused,
     DecryptionShared,
-    DowntimeReported,
     ElectionClosed,
     ElectionOpened,
     Entry,
     ExposureProved,
     GraceEnded,
     GraceStarted,
+    GraceTicked,
     KeyDealt,
     KeyShareConfirmed,
     OfficerWaived,
@@ -38,12 +37,13 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     TermStarted,
     Verdict,
+    VotingTicked,
+    convert_to_ms,
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.failed_reservations import FailedReservations
 from ruvera.ledger.incidents import IncidentCounts
-from ruvera.ledger.outages import Outage, OutageLog, compute_grace_end_s
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
     STALL_SCORE,
@@ -51,6 +51,7 @@ from ruvera.ledger.suspensions import (
     SUSPENSION_SCORE,
     FailureScores,
 )
+from ruvera.ledger.ticks import GraceTicks, VotingTicks
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 from ruvera.ledger.voters import NO_CLUSTER, VoterTable
 from ruvera.serialization import Record
@@ -69,7 +70,6 @@ _MUTABLE_TYPES = (
     AmendmentLog,
     FailedReservations,
     IncidentCounts,
-    OutageLog,
     EncryptedTotal,
     TurnoutHistogram,
     VoterTable,
@@ -139,7 +139,7 @@ class ElectionState:
         self.phase = Phase.KEY_GENERATION
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
-        # The accepted entries other than ClusterOpened and SubtotalCommitted.
+        # The accepted entries other than ClusterOpened, SubtotalCommitted and the ticks.
         self._other_indexes = array("I")
         self.term = 0
         self.recoveries: list[Recovery] = []
@@ -181,7 +181,8 @@ class ElectionState:
         self.exposures = IncidentCounts(manifest)
         self.failed_reservations = FailedReservations(manifest.fault_limit)
 
-        self.outage_log = OutageLog(manifest)
+        self.voting_ticks = VotingTicks(manifest.opens_at_s)
+        self.grace_ticks = GraceTicks()
         self.grace_started_index: int | None = None
         self.grace_ended_index: int | None = None
         self.grace_ended_at_s: float | None = None
@@ -206,9 +207,9 @@ class ElectionState:
         return self.amendments.closes_at_s
 
     @property
-    def outages(self) -> list[Outage]:
-        """The periods, from the opening to the end of the grace, in which the ledger was down."""
-        return self.outage_log.outages
+    def has_used_grace(self) -> bool:
+        """Whether the ticks show `grace_s` of live time after the closing time."""
+        return self.grace_ticks.live_ms >= convert_to_ms(self.manifest.grace_s)
 
     @property
     def suspended_servers(self) -> frozenset[int]:
@@ -246,13 +247,10 @@ class ElectionState:
         is_early = ballot_count < PROVED_BALLOT_COUNT
         return is_early or has_exposed_voter
 
-    def compute_grace_end_s(self, unreported_outages: Iterable[Outage] = ()) -> float:
-        """Return the Unix time at which the grace ends, unless it is paused or extended again."""
-        outages = [*self.outages, *unreported_outages]
-        end_s = compute_grace_end_s(self.closes_at_s, self.manifest.grace_s, outages)
-        # Each change voids the statements on the end, so it must be worth more than a new attempt.
-        unpaused_end_s = self.closes_at_s + self.manifest.grace_s
-        return unpaused_end_s + ceil(round(end_s - unpaused_end_s, 3))
+    def compute_grace_end_s(self) -> float:
+        """Return the Unix time at which the grace ended. Until it is used, that is its limit."""
+        pause_s = self.grace_ticks.compute_pause_s(convert_to_ms(self.manifest.grace_s))
+        return self.closes_at_s + self.manifest.grace_s + pause_s
 
     def compute_closing_root(self) -> bytes:
         """Return a digest of every value that the result depends on."""
@@ -324,7 +322,7 @@ class ElectionState:
         return self._reports.counts[voter_index]
 
     def list_retained_indexes(self) -> list[int]:
-        """Return the accepted entries, without subtotals and the openings of ended clusters."""
+        """Return the accepted entries, without ticks, subtotals and ended clusters' openings."""
         indexes = [cluster.opened_index for cluster in self.open_clusters.values()]
         return sorted([*self._other_indexes, *(index for index in indexes if index is not None)])
 
@@ -344,6 +342,10 @@ class ElectionState:
                 self._open_cluster(entry, verdict)
             elif type(entry) is SubtotalCommitted:
                 self._count_subtotal(entry)
+            elif type(entry) is VotingTicked:
+                self.voting_ticks = self.voting_ticks.add_tick(entry.interval_index)
+            elif type(entry) is GraceTicked:
+                self.grace_ticks = self.grace_ticks.add_tick(entry)
             else:
                 self._other_indexes.append(self.size)
                 self._apply_other_entry(entry, verdict)
@@ -386,8 +388,6 @@ class ElectionState:
                 self.is_officer_waived = True
             case Amended():
                 self._apply_amendment(entry)
-            case DowntimeReported():
-                self.outage_log.add_report(entry)
             case GraceStarted():
                 self.grace_started_index = self.size
             case GraceEnded():
@@ -424,6 +424,7 @@ class ElectionState:
             self._voters.add_voter()
         elif entry.kind is AmendmentKind.EXTEND:
             self.grace_started_index, self.grace_ballot_count = None, 0
+            self.grace_ticks = GraceTicks()
             self._grace_clusters.clear()
             self.turnout.extend_period(entry.closes_at_s)
 

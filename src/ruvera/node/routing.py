@@ -12,7 +12,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator import messages as coordinator_messages
 from ruvera.node.evidence import messages as evidence_messages
-from ruvera.node.lifecycle import majority_time, witnesses
+from ruvera.node.lifecycle import majority_time
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby import messages as lobby_messages
 from ruvera.runtime import MessageT, Runtime
@@ -42,8 +42,6 @@ RoutedMessage = (
     | evidence_messages.EvidenceResponse
     | majority_time.TimeRequest
     | majority_time.TimeReply
-    | witnesses.DowntimeRequest
-    | witnesses.DowntimeReply
     | BarrierRequest
     | BarrierReply
 )

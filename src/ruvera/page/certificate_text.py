@@ -100,6 +100,12 @@ class CertificateText:
                 translate("certificate.grace.ballots", count=certificate.grace_ballot_count),
             ]
             outages = self._list_or_none(map(self._describe_outage, certificate.outages))
+            pause_s = certificate.grace_ended_at_s - certificate.closes_at_s - certificate.grace_s
+            if certificate.outage_resolution_s and round(pause_s) > 0:
+                duration = str(timedelta(seconds=round(pause_s)))
+                grace.insert(1, translate("certificate.grace.pause", duration=duration))
+        if seconds := certificate.outage_resolution_s:
+            outages.append(translate("certificate.outage.resolution", seconds=seconds))
         lines_by_key = {
             "electorate": [
                 translate(

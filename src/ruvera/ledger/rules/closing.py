@@ -1,4 +1,4 @@
-"""The rules of the grace and of the close."""
+"""The rules of the ticks, of the grace and of the close."""
 
 from ruvera.election import entries
 from ruvera.election.entries import Rejection, Verdict, convert_to_ms
@@ -6,15 +6,29 @@ from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 
 
-def judge_downtime_reported(state: ElectionState, entry: entries.DowntimeReported) -> Verdict:
-    if state.grace_ended_index is not None:
-        return Verdict(Rejection.WRONG_PHASE)
-    if entry.sequence != state.outage_log.get_report_count(entry.server):
+def judge_voting_ticked(state: ElectionState, entry: entries.VotingTicked) -> Verdict:
+    if state.voting_ticks.has_tick(entry.interval_index):
         return Verdict(Rejection.DUPLICATE)
-    if entry.started_at_ms >= entry.ended_at_ms:
+    return _judge_tick(state, entry)
+
+
+def judge_grace_ticked(state: ElectionState, entry: entries.GraceTicked) -> Verdict:
+    if state.grace_started_index is None:
+        return Verdict(Rejection.WRONG_PHASE)
+    if entry.closes_at_ms != convert_to_ms(state.closes_at_s):
         return Verdict(Rejection.WRONG_TIME)
-    entries.verify_signed_entry(state.manifest, entry, entry.server)
-    return Verdict()
+    if entry.live_ms <= state.grace_ticks.live_ms:
+        return Verdict(Rejection.DUPLICATE)
+    return _judge_tick(state, entry)
+
+
+def _judge_tick(state: ElectionState, entry: entries.VotingTicked | entries.GraceTicked) -> Verdict:
+    # A recovery may drop ballots, and then the time in which they were cast must not count.
+    if state.grace_ended_index is not None or entry.recovery_digest != state.recovery_digest:
+        return Verdict(Rejection.WRONG_PHASE)
+    if state.is_grace_blocked:
+        return Verdict(Rejection.AWAITING_OFFICER)
+    return judge_statements(state, entry)
 
 
 def judge_grace_started(state: ElectionState, entry: entries.GraceStarted) -> Verdict:

@@ -3,9 +3,10 @@
 from collections.abc import Collection
 
 from ruvera.election import entries
-from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
 from ruvera.election.entries import JointEntry, Rejection, Verdict
 from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 
 
@@ -15,8 +16,10 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
     match entry:
         case entries.ElectionOpened() | entries.ClusterAborted():
             return len(signers) > manifest.fault_limit
-        case entries.GraceStarted() | entries.GraceEnded():
-            return len(signers) >= manifest.decryption_threshold
+        case entries.VotingTicked():
+            return len(signers) > 2 * manifest.fault_limit
+        case entries.GraceStarted() | entries.GraceTicked() | entries.GraceEnded():
+            return len(signers) >= manifest.clock_majority
         case entries.OfficerWaived() | entries.ElectionClosed():
             return len(signers) >= manifest.quorum
 
@@ -32,4 +35,12 @@ def judge_statements(state: ElectionState, entry: JointEntry) -> Verdict:
 def verify_statements(manifest: Manifest, entry: JointEntry) -> None:
     """Require that all of `entry.statements` are valid and distinct."""
     digest = entries.compute_statement_digest(manifest.digest, entry)
-    verify_server_signatures(manifest, digest, entry.statements, len(entry.statements))
+    if not isinstance(entry, entries.GraceTicked):
+        verify_server_signatures(manifest, digest, entry.statements, len(entry.statements))
+        return
+    signers = {item.server_index for item in entry.statements}
+    if not len(signers) == len(entry.statements) == len(entry.pauses_ms):
+        raise VerificationError("a grace tick needs distinct signers, and a pause for each")
+    for item, pause_ms in zip(entry.statements, entry.pauses_ms, strict=True):
+        message = entries.compute_signed_message(entry, digest, pause_ms)
+        verify_server_signature(manifest, item.server_index, message, item.signature)

@@ -219,10 +219,11 @@ class AdmittedCasts:
     def _compute_expiry_s(self, attempt: _Attempt, time_s: float) -> float:
         """Return the end of the wait for a seat. One after `time_s` may still be postponed."""
         cast = attempt.cast
-        has_met_outage = (
-            time_s >= cast.started_s + LOBBY_TIMEOUT_S and self._availability.has_met_outage(cast)
+        is_delayed = (
+            time_s >= cast.started_s + LOBBY_TIMEOUT_S
+            and self._availability.is_delayed_by_outage(cast)
         )
-        return cast.compute_expiry_s(has_met_outage, attempt.tickets.joined_s)
+        return cast.compute_expiry_s(is_delayed, attempt.tickets.joined_s)
 
     def _handle_timeout_barrier(self, attempt: _Attempt, has_passed: bool) -> None:
         cast = attempt.cast
@@ -231,7 +232,7 @@ class AdmittedCasts:
         is_reserved = self._context.state.get_reserving_cluster(cast.voter_index) is not None
         if not has_passed:
             cast.session.redirect()
-        elif is_reserved or self._availability.has_met_outage(cast):
+        elif is_reserved or self._availability.is_delayed_by_outage(cast):
             cast.session.set_state(State.LOBBY)
             self._advance_attempt(attempt)
         else:

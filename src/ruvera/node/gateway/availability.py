@@ -74,16 +74,17 @@ class Availability:
         """Record a Hello or a roster, after which an isolation must be noticed early."""
         self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S
 
-    def has_met_outage(self, cast: Cast) -> bool:
+    def is_delayed_by_outage(self, cast: Cast) -> bool:
         """Return whether an outage, or the hold after it, lasts past MAX_HOLD_AGE_S of `cast`.
 
         Otherwise the lobby would have seated `cast` with nine others, so voters are too few.
         """
-        now_s, outages = self._context.runtime.get_monotonic_s(), self._context.state.outages
-        if now_s - self._last_outage_s < QUIET_PERIOD_S:
+        overdue_s = cast.started_s + MAX_HOLD_AGE_S - QUIET_PERIOD_S
+        if self._last_outage_s > overdue_s:
             return True
-        overdue_at_s = self._clock.get_time_s() - (now_s - cast.started_s) + MAX_HOLD_AGE_S
-        return bool(outages) and outages[-1].ended_at_s + QUIET_PERIOD_S > overdue_at_s
+        offset_s = self._clock.get_time_s() - self._context.runtime.get_monotonic_s()
+        outages = self._clock.list_outages()
+        return bool(outages) and outages[-1].ended_at_s > overdue_s + offset_s
 
     def should_hold_arrival(self, cast: Cast) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""

@@ -40,11 +40,11 @@ class Cast:
         is_new = self.hello.cluster_id is None and now_s - self.arrived_s < MAX_CONTACT_GAP_S
         return is_new and self.dealt_cluster_id == cluster_id
 
-    def compute_expiry_s(self, has_met_outage: bool, waiting_since_s: float) -> float:
-        """Return when the wait for a seat ends. The servers need some time to report an outage."""
+    def compute_expiry_s(self, is_delayed_by_outage: bool, waiting_since_s: float) -> float:
+        """Return when the wait for a seat ends. The servers need some time to record an outage."""
         # No lobby seats a cast in its last PEER_TIMEOUT_S, and a refusal states the reason.
         wait_s = min(ARRIVAL_SPREAD_S, self.last_seat_s - PEER_TIMEOUT_S - waiting_since_s)
         refusal_s = max(
             self.started_s + LOBBY_TIMEOUT_S, waiting_since_s + max(wait_s, PEER_TIMEOUT_S)
         )
-        return self.last_seat_s if has_met_outage else min(refusal_s, self.last_seat_s)
+        return self.last_seat_s if is_delayed_by_outage else min(refusal_s, self.last_seat_s)

@@ -193,7 +193,9 @@ class CastScheduler:
         self._schedule_admissions()
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
-        expiry_s = cast.compute_expiry_s(self._availability.has_met_outage(cast), cast.arrived_s)
+        expiry_s = cast.compute_expiry_s(
+            self._availability.is_delayed_by_outage(cast), cast.arrived_s
+        )
         # `handle_cast` has not looked for a receipt if this server was not ready then.
         if receipt := build_receipt(self._context, cast.voter_index):
             send_outcome(self._context, cast.session, frames.Counted(receipt))

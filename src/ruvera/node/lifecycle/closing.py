@@ -8,8 +8,11 @@ from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.closing_record import ClosingStore, ExcerptKind
 from ruvera.election.entries import (
     ElectionClosed,
+    Entry,
     GraceEnded,
     GraceStarted,
+    GraceTicked,
+    Verdict,
     convert_to_ms,
 )
 from ruvera.ledger.state import Phase
@@ -38,6 +41,7 @@ class Closing:
         self._is_write_started = False
         exchange.add_source(self._list_drafts)
         context.machine.subscribe_commits(self._handle_commit)
+        context.machine.subscribe(self._handle_grace_tick, GraceTicked)
 
     def describe_blocker(self) -> str | None:
         """Return what the close waits for, once the grace has ended or its start is overdue."""
@@ -116,6 +120,10 @@ class Closing:
         if is_stored:
             self._context.replica.save_excerpt(ExcerptKind.CLOSE, committed_size)
             self._handle_commit()
+
+    def _handle_grace_tick(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
+        if verdict.is_accepted and self._context.state.has_used_grace:
+            self._context.runtime.call_later(0.0, self._exchange.send_statements)
 
     def _handle_commit(self) -> None:
         state = self._context.state

@@ -3,12 +3,13 @@
 from collections import ChainMap, Counter, defaultdict
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rejection, Verdict
-from ruvera.ledger.outages import Outage, sum_durations_s
 from ruvera.ledger.state import Phase
+from ruvera.ledger.ticks import TimeRange, sum_durations_s
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.takeovers import TakeoverLog
+from ruvera.node.lifecycle.ticker import MAX_TICK_DELAY_S
 from ruvera.runtime import call_periodically
 
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
@@ -35,7 +36,7 @@ class LeaderMonitor:
         self._preempted_coordinators = defaultdict[int | None, dict[bytes, int]](dict)
         self._subtotal_count = self._abort_count = 0
         self._failed_interval_counts: Counter[int | None] = Counter()
-        self._outages: list[Outage] = []
+        self._pauses: list[TimeRange] = []
         self._start_monotonic_s = context.runtime.get_monotonic_s()
         # By leader: the Unix time at which its first pause was seen, and the pauses since then.
         self._first_pause_times_s: dict[int | None, float] = {}
@@ -93,22 +94,20 @@ class LeaderMonitor:
         # A leader that resumes its term after an outage is not responsible for that time.
         is_due &= self._context.replica.leader_index is not None
         is_due &= not state.is_grace_blocked
-        step = (self._context.replica.term, state.grace_started_index, state.grace_ended_index)
+        progress = (state.grace_started_index, state.has_used_grace, state.grace_ended_index)
+        step = (self._context.replica.term, *progress)
         was_due, self._due_step = step == self._due_step, step if is_due else None
         return f"closing made no progress for {INTERVAL_S:g} s" if is_due and was_due else None
 
     def _check_pauses(self) -> str | None:
-        """Detect a leader that pauses the grace with fewer outage reports than would depose it."""
-        state, leader = self._context.state, self._context.replica.leader_index
-        previous_outages, self._outages = self._outages, state.outages
+        """Detect a leader that pauses the grace too briefly for LiveListMonitor."""
+        leader = self._context.replica.leader_index
+        previous_pauses, self._pauses = self._pauses, self._list_pauses()
         # This process cannot know under which leader an outage before its start occurred.
         uptime_s = self._context.runtime.get_monotonic_s() - self._start_monotonic_s
         started_at_s = self._clock.get_time_s() - uptime_s
-        # A follower can complete the reports of an earlier outage at any time, and in many parts.
-        since_s = max(self._first_pause_times_s.get(leader, started_at_s), state.closes_at_s)
-        pause_s = sum_durations_s(state.outages, since_s) - sum_durations_s(
-            previous_outages, since_s
-        )
+        since_s = self._first_pause_times_s.get(leader, started_at_s)
+        pause_s = sum_durations_s(self._pauses, since_s) - sum_durations_s(previous_pauses, since_s)
         if pause_s > 0 and leader not in self._first_pause_times_s:
             self._first_pause_times_s[leader] = self._clock.get_time_s()
             return None
@@ -116,6 +115,18 @@ class LeaderMonitor:
         total_s = self._pause_durations_s[leader]
         is_excessive = pause_s > 0 and total_s >= MAX_PAUSE_S
         return f"further outages paused the grace for {total_s:.0f} s" if is_excessive else None
+
+    def _list_pauses(self) -> list[TimeRange]:
+        """Return the recorded pauses, and the one that overdue ticks imply."""
+        state, now_s = self._context.state, self._clock.get_passed_time_s()
+        pauses = state.grace_ticks.list_pauses(state.closes_at_s)
+        recorded_s = state.grace_ticks.live_ms / 1000 + state.grace_ticks.pause_totals[-1].pause_s
+        overdue_at_s = state.closes_at_s + recorded_s + MAX_TICK_DELAY_S
+        is_running = state.grace_started_index is not None and not state.is_grace_blocked
+        is_due = is_running and not state.has_used_grace and state.grace_ended_index is None
+        if is_due and self._context.replica.leader_index is not None and overdue_at_s < now_s:
+            pauses.append(TimeRange(overdue_at_s, now_s))
+        return pauses
 
     def _count_honest_preemptions(self) -> int:
         """Return a lower bound of the honest coordinators' clusters that the leader has preempted.

@@ -1,7 +1,7 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
+from bisect import bisect_left
 from collections import defaultdict, deque
-from heapq import nlargest, nsmallest
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -24,8 +24,7 @@ MIN_READING_AGE_S = (LASTING_READING_COUNT - 1) * POLL_INTERVAL_S
 # median, so that they do not shorten how long a majority's error must last to close the election.
 FAST_TURN_S = 20.0
 
-MAX_UNIX_TIME_S = 2**40
-UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_UNIX_TIME_S)]
+UnixSeconds = Annotated[float, msgspec.Meta(ge=0, le=2**40)]
 
 
 class TimeRequest(Record, frozen=True, tag="time_request"):
@@ -84,7 +83,9 @@ class MajorityTime:
         # lower bound in `_readings`.
         self._max_offsets_s: dict[int, float] = {}
         self._min_offsets_s: dict[int, float] = {}
-        self._median_offset_s = 0.0
+        self._median_offset_s, self._passed_offset_s = 0.0, -inf
+        # The clocks that the ledger proves slow. Fewer of the others can then be wrong.
+        self._slow_clock_count = 0
         self._last_medians: dict[int, _Median] = {}
         self._silent_offsets_s: dict[int, float] = {}
         self._confirming_servers: set[int] = set()
@@ -108,31 +109,12 @@ class MajorityTime:
         """Return the median of all clocks. An unread one counts as a confirmed or the own one."""
         return self._runtime.get_monotonic_s() + self._median_offset_s
 
-    def get_min_time_s(self) -> float:
-        """Return the latest time that a majority's clocks, or else all read ones, have reached."""
-        offsets_s = nlargest(self._context.manifest.clock_majority, self._max_offsets_s.values())
-        return self._runtime.get_monotonic_s() + offsets_s[-1]
+    def get_passed_time_s(self) -> float:
+        """Return the latest time that has passed whichever minority is wrong, or else -inf.
 
-    def get_max_time_s(self) -> float:
-        """Return the first time that a majority's clocks, or all read ones, have not passed."""
-        offsets_s = nsmallest(self._context.manifest.clock_majority, self._max_offsets_s.values())
-        return self._runtime.get_monotonic_s() + offsets_s[-1]
-
-    def get_clock_error_s(self, server: int) -> float:
-        """Return how far the clock of `server` is ahead of the median, or 0 if not measurably."""
-        error_s = self._max_offsets_s.get(server, self._median_offset_s) - self._median_offset_s
-        return error_s if abs(error_s) > MAX_ROUND_TRIP_S else 0.0
-
-    def has_passed(self, time_s: float) -> bool:
-        """Return whether half of all clocks, and so more than any minority, reached `time_s`."""
-        offset_s = time_s - self._runtime.get_monotonic_s() - MAX_ROUND_TRIP_S
-        clock_count = sum(item >= offset_s for item in self._max_offsets_s.values())
-        is_half_past = 2 * clock_count >= self._context.manifest.server_count
-        return is_half_past or (self._confirmed_offset_s or -inf) >= offset_s
-
-    def has_reading(self, server: int) -> bool:
-        """Return whether this process has read the clock of `server`."""
-        return server in self._max_offsets_s
+        Unlike the median, it takes no unread clock for right.
+        """
+        return self._runtime.get_monotonic_s() + self._passed_offset_s
 
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
@@ -149,7 +131,10 @@ class MajorityTime:
         return server_count >= self._context.manifest.clock_majority
 
     def are_clocks_past(self, time_s: float, clock_count: int) -> bool:
-        """Return whether the median and all recent readings of `clock_count` clocks are past."""
+        """Return whether the median and all recent readings of `clock_count` clocks are past.
+
+        Clocks that the ledger proves slow count as past.
+        """
         if self.get_time_s() < time_s:  # This spares all but the last ticks a scan of all clocks.
             return False
         now_s = self._runtime.get_monotonic_s()
@@ -158,7 +143,7 @@ class MajorityTime:
             and now_s - self._readings[server][0].sent_at_s >= MIN_READING_AGE_S
             for server, offset_s in self._min_offsets_s.items()
         )
-        return server_count >= clock_count
+        return server_count >= clock_count - self._slow_clock_count
 
     def _poll_peers(self) -> None:
         self._replace_stale_readings()
@@ -270,6 +255,24 @@ class MajorityTime:
         if len(offsets_s) % 2 == 0:
             offsets_s.remove(own_offset_s)
         self._median_offset_s = offsets_s[len(offsets_s) // 2]
+        self._update_passed_time()
+
+    def _update_passed_time(self) -> None:
+        manifest, offsets_s = self._context.manifest, sorted(self._max_offsets_s.values())
+        proved_s = self._context.state.voting_ticks.get_proved_time_s() - MAX_ROUND_TRIP_S
+        slow_count = bisect_left(offsets_s, proved_s - self._runtime.get_monotonic_s())
+        minority = manifest.server_count - manifest.clock_majority
+        # With more, the ticks are wrong.
+        self._slow_clock_count = slow_count if slow_count <= minority else 0
+        # The malicious servers of a bare quorum may never answer.
+        min_count = min(
+            minority - self._slow_clock_count + 1, manifest.quorum - manifest.fault_limit
+        )
+        offsets_s = offsets_s[self._slow_clock_count - minority - 1 :]
+        passed_offset_s = offsets_s[0] if len(offsets_s) >= min_count else -inf
+        self._passed_offset_s = max(passed_offset_s, self._confirmed_offset_s or -inf)
+        if self._slow_clock_count:
+            self._median_offset_s = max(self._median_offset_s, self._passed_offset_s)
 
 
 def _find_agreed_offset_s(offsets_s: list[float], min_count: int) -> float | None:

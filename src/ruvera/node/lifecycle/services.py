@@ -9,8 +9,8 @@ from ruvera.node.lifecycle.closing import Closing
 from ruvera.node.lifecycle.decryption import Decryption
 from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.leader_monitor import LeaderMonitor
+from ruvera.node.lifecycle.live_list_monitor import LiveListMonitor
 from ruvera.node.lifecycle.officer_waiver import OfficerWaiver
-from ruvera.node.lifecycle.outage_monitor import OutageMonitor
 from ruvera.node.lifecycle.rollback_reporter import RollbackReporter
 from ruvera.node.lifecycle.statements import TICK_INTERVAL_S, StatementExchange
 from ruvera.runtime import ConditionalTimer
@@ -21,13 +21,13 @@ class Lifecycle:
 
     def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
         self._context = context
-        self.clock = ElectionClock(context, closing_store)
         self.exchange = StatementExchange(context)
+        self.clock = ElectionClock(context, closing_store, self.exchange)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
         self.closing = Closing(context, self.clock, self.exchange, closing_store)
         self.officer_waiver = OfficerWaiver(context, self.clock, self.exchange)
         self.leader_monitor = LeaderMonitor(context, self.clock)
-        self.outage_monitor = OutageMonitor(context)
+        self.live_list_monitor = LiveListMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
         self.decryption = Decryption(context, self.key_generation, closing_store)
         self.rollback_reporter = RollbackReporter(context)
@@ -39,7 +39,7 @@ class Lifecycle:
         self.exchange.start()
         self.key_generation.start()
         self.leader_monitor.start()
-        self.outage_monitor.start()
+        self.live_list_monitor.start()
         ConditionalTimer(
             self._context.runtime,
             TICK_INTERVAL_S,

@@ -2,13 +2,21 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from math import inf
 from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
 from ruvera.election.checkpoint import ServerSignature, verify_server_signature
-from ruvera.election.entries import JointEntry, compute_statement_digest, encode_entry
+from ruvera.election.entries import (
+    GraceTicked,
+    JointEntry,
+    UnixMs,
+    compute_signed_message,
+    compute_statement_digest,
+    encode_entry,
+)
 from ruvera.ledger.rules.statements import is_statement_quorum
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -25,10 +33,11 @@ MAX_DRAFT_COUNT = 256
 
 
 class Statement(Record, frozen=True):
-    """The sender's signature on the statement `digest` of a joint entry."""
+    """The sender's signature on the statement `digest` of a joint entry, and on `pause_ms`."""
 
     digest: Bytes32
     signature: Signature
+    pause_ms: UnixMs = 0
 
 
 class StatementBatch(Record, frozen=True, tag="statement_batch"):
@@ -42,21 +51,28 @@ class StatementRequest(Record, frozen=True, tag="statement_request"):
 
 
 class StatementDraft(NamedTuple):
-    """An `entry` that lacks only its statements, and whether this server makes one."""
+    """An `entry` that lacks only its statements, and whether this server makes one.
+
+    After `request_delay_s`, it collects the statements itself. With inf, only a leader does.
+    Only a GraceTicked has a `pause_ms`.
+    """
 
     entry: JointEntry
     is_endorsed: bool
+    request_delay_s: float = STATEMENT_TIMEOUT_S
+    pause_ms: int = 0
 
 
 @dataclass(slots=True)
 class _Collection:
     entry: JointEntry
     submitter: RetryingSubmitter
-    own_signature: bytes | None = None
-    request_at_s: float = 0.0
+    own_statement: Statement | None = None
+    is_requested: bool = True
+    request_at_s: float = inf
     request_interval_s: float = STATEMENT_TIMEOUT_S
-    # Each signer's verified signature, with the monotonic time at which it expires.
-    signatures: dict[int, tuple[bytes, float]] = field(default_factory=dict)
+    # Each signer's verified statement, with the monotonic time at which it expires.
+    statements: dict[int, tuple[Statement, float]] = field(default_factory=dict)
     payload: bytes | None = None
 
 
@@ -103,24 +119,30 @@ class StatementExchange:
         context = self._context
         drafts = [draft for source in self._sources for draft in source()]
         previous_collections, self._collections = self._collections, {}
-        for entry, is_endorsed in drafts[:MAX_DRAFT_COUNT]:
+        for entry, is_endorsed, request_delay_s, pause_ms in drafts[:MAX_DRAFT_COUNT]:
             digest = compute_statement_digest(context.manifest.digest, entry)
             collection = previous_collections.get(digest)
             collection = collection or _Collection(entry, RetryingSubmitter(context))
             self._collections[digest] = collection
+            collection.is_requested = request_delay_s < inf
             if not is_endorsed:
-                collection.own_signature = None
-            elif collection.own_signature is None:
-                collection.own_signature = context.identity.signing_key.sign(digest)
+                collection.own_statement = None
+            elif not collection.own_statement or collection.own_statement.pause_ms != pause_ms:
+                message = compute_signed_message(entry, digest, pause_ms)
+                signature = context.identity.signing_key.sign(message)
+                collection.own_statement = Statement(digest, signature, pause_ms)
+            if not (is_endorsed and collection.is_requested):
+                collection.request_at_s = inf
+            elif collection.request_at_s == inf:
                 turn_s = context.runtime.server_index * TICK_INTERVAL_S
-                collection.request_at_s = now_s + STATEMENT_TIMEOUT_S + turn_s
+                collection.request_at_s = now_s + request_delay_s + turn_s
 
     def _retry_collections(self, now_s: float) -> None:
         is_request_due = False
         for collection in self._collections.values():
             if collection.payload is not None:
                 collection.submitter.submit_if_due(collection.payload)
-            elif collection.own_signature is not None and now_s >= collection.request_at_s:
+            elif now_s >= collection.request_at_s:
                 interval_s = min(2 * collection.request_interval_s, MAX_REQUEST_INTERVAL_S)
                 collection.request_interval_s = interval_s
                 collection.request_at_s = now_s + interval_s
@@ -132,36 +154,40 @@ class StatementExchange:
             self._context.runtime.broadcast(servers, self._build_batch())
 
     def _build_batch(self) -> StatementBatch:
-        return StatementBatch(
-            tuple(
-                Statement(digest, collection.own_signature)
-                for digest, collection in self._collections.items()
-                if collection.own_signature is not None
-            )
-        )
+        statements = (item.own_statement for item in self._collections.values())
+        return StatementBatch(tuple(filter(None, statements)))
 
     def _handle_request(self, sender: int, _request: StatementRequest) -> None:
         self._context.runtime.send(sender, self._build_batch())
 
     def _handle_batch(self, sender: int, batch: StatementBatch) -> None:
+        is_leader = self._context.replica.is_leader
         for statement in batch.statements:
             collection = self._collections.get(statement.digest)
-            if collection is not None and collection.payload is None:
+            if collection and collection.payload is None and (is_leader or collection.is_requested):
                 self._add_statement(collection, sender, statement)
 
     def _add_statement(self, collection: _Collection, sender: int, statement: Statement) -> None:
         context = self._context
         now_s = context.runtime.get_monotonic_s()
-        known_signature, _ = collection.signatures.get(sender, (None, 0.0))
-        if statement.signature != known_signature:
-            verify_server_signature(context.manifest, sender, statement.digest, statement.signature)
-        collection.signatures[sender] = statement.signature, now_s + STATEMENT_TIMEOUT_S
-        signatures = {
-            signer: signature
-            for signer, (signature, expires_at_s) in collection.signatures.items()
+        known_statement, _ = collection.statements.get(sender, (None, 0.0))
+        if statement != known_statement:
+            message = compute_signed_message(collection.entry, statement.digest, statement.pause_ms)
+            verify_server_signature(context.manifest, sender, message, statement.signature)
+        collection.statements[sender] = statement, now_s + STATEMENT_TIMEOUT_S
+        statements = {
+            signer: item
+            for signer, (item, expires_at_s) in collection.statements.items()
             if now_s < expires_at_s
         }
-        if is_statement_quorum(context.state, collection.entry, signatures):
-            statements = tuple(ServerSignature(*item) for item in sorted(signatures.items()))
-            collection.payload = encode_entry(replace(collection.entry, statements=statements))
+        if is_statement_quorum(context.state, collection.entry, statements):
+            collection.payload = encode_entry(_attach_statements(collection.entry, statements))
             collection.submitter.submit_if_due(collection.payload)
+
+
+def _attach_statements(entry: JointEntry, statements: dict[int, Statement]) -> JointEntry:
+    signers = sorted(statements)
+    if isinstance(entry, GraceTicked):
+        entry = replace(entry, pauses_ms=tuple(statements[signer].pause_ms for signer in signers))
+    signatures = (ServerSignature(signer, statements[signer].signature) for signer in signers)
+    return replace(entry, statements=tuple(signatures))

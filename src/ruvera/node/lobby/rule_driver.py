@@ -198,7 +198,7 @@ class RuleDriver:
         time_s = self.clock.get_time_s()
         first_arrived_s = min(self.waits.get_arrival_s(voter, now_s) for voter in voters)
         arrived_at_s = time_s - (now_s - first_arrived_s)
-        for outage in reversed(self.context.state.outages):
+        for outage in reversed(self.clock.list_outages()):
             if outage.ended_at_s + QUIET_PERIOD_S < arrived_at_s:
                 break
             arrived_at_s = min(arrived_at_s, outage.started_at_s)
@@ -210,8 +210,8 @@ class RuleDriver:
 
     def _compute_expiry_age_s(self, age_s: float) -> float:
         """Return the age until which its gateway keeps a cast that is now `age_s` old."""
-        outages, cast_at_s = self.context.state.outages, self.clock.get_time_s() - age_s
-        has_met_outage = (
+        outages, cast_at_s = self.clock.list_outages(), self.clock.get_time_s() - age_s
+        is_delayed_by_outage = (
             outages and outages[-1].ended_at_s + QUIET_PERIOD_S > cast_at_s + MAX_HOLD_AGE_S
         )
-        return LAST_SEAT_WAIT_S if has_met_outage else LOBBY_TIMEOUT_S
+        return LAST_SEAT_WAIT_S if is_delayed_by_outage else LOBBY_TIMEOUT_S

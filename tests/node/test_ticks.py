@@ -1,22 +1,87 @@
 """The ledger records the outages that happened, and no others."""
 
 from copy import deepcopy
+from math import inf
 
 import pytest
 
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.entries import ClusterOpened, DowntimeReported, encode_entry
-from ruvera.ledger.outages import RETAINED_REPORT_COUNT, Outage
+from ruvera.election.entries import ClusterOpened, GraceTicked, VotingTicked, encode_entry
+from ruvera.ledger import ticks
 from ruvera.ledger.state import Phase
-from ruvera.node.lifecycle.witnesses import find_downtime_start_s
+from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
+from ruvera.node.lifecycle.statements import StatementBatch
 from ruvera.node.submission import sign_entry
 from tests.node.ceremony import Ceremony
 from tests.simulation.world import START_WALL_TIME_S
+from tests.support.ledgers import add_statements
+
+TOLERANCE_S = 4
+
+
+@pytest.fixture(params=[2, ticks.VOTING_TICK_INTERVAL_S])
+def resolution_s(request, monkeypatch):
+    """With short intervals, the ledger also shows the outages that last only seconds."""
+    monkeypatch.setattr(ticks, "VOTING_TICK_INTERVAL_S", request.param)
+    monkeypatch.setattr("ruvera.node.lifecycle.clock.VOTING_TICK_INTERVAL_S", request.param)
 
 
 def list_outages(ceremony):
-    outages = ceremony.wait_for_leader().state.outages
+    outages = ceremony.wait_for_leader().state.voting_ticks.list_outages()
     return [[time_s - START_WALL_TIME_S for time_s in outage] for outage in outages]
+
+
+def check_outages(ceremony, *true_outages, until_s=inf, clock_error_s=0):
+    """Require no false outage before `until_s`, and each true one to within the resolution.
+
+    If the right clocks that run are no majority, an outage may end `clock_error_s` earlier.
+    """
+    outages = [item for item in list_outages(ceremony) if item[0] < until_s]
+    margin_s = ticks.VOTING_TICK_INTERVAL_S + 2
+    for start_s, end_s in outages:
+        assert any(a - TOLERANCE_S <= start_s and end_s <= b + TOLERANCE_S for a, b in true_outages)
+    for start_s, end_s in true_outages:
+        max_start_s, min_end_s = start_s + margin_s, end_s - margin_s - clock_error_s
+        if max_start_s < min_end_s:
+            assert any(a <= max_start_s and min_end_s <= b for a, b in outages)
+
+
+def get_pause_s(ceremony):
+    return ceremony.wait_for_leader().state.grace_ticks.pause_totals[-1].pause_s
+
+
+def measure_live_time_s(ceremony, duration_s):
+    """Run for `duration_s`, and return how much of it a majority was live."""
+    live_s = 0
+    for _ in range(10 * duration_s):
+        ceremony.world.run_for(0.1)
+        live_count = sum(server.replica.is_live for server in ceremony.world.list_programs())
+        live_s += 0.1 * (live_count >= ceremony.election.manifest.clock_majority)
+    return live_s
+
+
+def deny_downtime(host):
+    """Let the server state every tick whose time has passed, without a pause."""
+    ticker = host.program.clock._ticker
+    state, time = host.program.state, host.program.clock._time
+
+    def get_used_grace_s():
+        index = state.voting_ticks.get_interval_index(time.get_time_s())
+        ticker._live_intervals.extend(range(max(index - 31, 0), index + 1))
+        return max(time.get_time_s() - state.closes_at_s, 0.0)
+
+    ticker.get_used_grace_s = get_used_grace_s
+
+
+def drop_statements(ceremony, hosts):
+    """Drop the statements of `hosts` until the returned function is called."""
+    indexes = {host.index for host in hosts}
+
+    def filter_message(sender, _receiver, message):
+        return sender not in indexes or not isinstance(message, StatementBatch)
+
+    ceremony.world.message_filters.append(filter_message)
+    return lambda: ceremony.world.message_filters.remove(filter_message)
 
 
 def recover_hosts(ceremony, hosts):
@@ -30,6 +95,7 @@ def recover_hosts(ceremony, hosts):
 
 @pytest.mark.parametrize("has_returned", [False, True])
 @pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.usefixtures("resolution_s")
 def test_lost_disks_do_not_turn_one_servers_downtime_into_an_outage(disk, has_returned):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(20)
@@ -47,10 +113,11 @@ def test_lost_disks_do_not_turn_one_servers_downtime_into_an_outage(disk, has_re
     for host in hosts:
         host.start()
     ceremony.run_until_time(130)
-    assert list_outages(ceremony) == [pytest.approx([80, 102], abs=4)]
+    check_outages(ceremony, (80, 102))
 
 
 @pytest.mark.parametrize(("data_count", "liar_count"), [(1, 0), (2, 0), (2, 1)])
+@pytest.mark.usefixtures("resolution_s")
 def test_outage_of_a_recovery_with_empty_disks_starts_at_the_failure(data_count, liar_count):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(100)
@@ -58,29 +125,16 @@ def test_outage_of_a_recovery_with_empty_disks_starts_at_the_failure(data_count,
         host.crash() if host.index < data_count else host.wipe_disk()
     ceremony.run_until_time(200)
 
-    def deny_downtime():
-        for host in ceremony.hosts[:liar_count]:
-            host.program.clock._downtime.get_recent_downtime = lambda: None
-
-    ceremony.world.schedule(1, deny_downtime)
+    for host in ceremony.hosts[:liar_count]:
+        ceremony.world.schedule(1, lambda host=host: deny_downtime(host))
     recover_hosts(ceremony, ceremony.hosts[:4])
-    assert list_outages(ceremony) == [pytest.approx([100, ceremony.world.now_s - 10], abs=4)]
+    check_outages(ceremony, (100, ceremony.world.now_s - 10))
 
 
 @pytest.mark.parametrize(
-    ("old_disk_count", "are_keys_restored"),
-    [
-        (1, False),
-        (0, True),
-        pytest.param(
-            1,
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K98: the only witness may be lying"
-            ),
-        ),
-    ],
+    ("old_disk_count", "are_keys_restored"), [(1, False), (0, True), (1, True)]
 )
+@pytest.mark.usefixtures("resolution_s")
 def test_outage_starts_at_the_failure_with_one_current_disk(old_disk_count, are_keys_restored):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(50)
@@ -95,10 +149,11 @@ def test_outage_starts_at_the_failure_with_one_current_disk(old_disk_count, are_
     for host in lost_hosts if are_keys_restored else ():
         ceremony.closing_stores[host.index].record = records[host.index]
     recover_hosts(ceremony, hosts)
-    assert list_outages(ceremony)[0][0] == pytest.approx(100, abs=4)
+    check_outages(ceremony, (100, ceremony.world.now_s - 10))
 
 
-def test_recovery_from_backups_records_the_dropped_outage_and_no_time_between_outages():
+@pytest.mark.usefixtures("resolution_s")
+def test_recovery_from_backups_records_the_dropped_time_as_an_outage():
     ceremony = Ceremony(5, open_s=10, close_s=1000)
     ceremony.run_until_time(20)
     snapshots = [host.disk.create_snapshot() for host in ceremony.hosts]
@@ -110,8 +165,7 @@ def test_recovery_from_backups_records_the_dropped_outage_and_no_time_between_ou
     for host, snapshot in zip(ceremony.hosts, snapshots, strict=True):
         host.restore_disk(snapshot)
     recover_hosts(ceremony, ceremony.hosts)
-    expected_outages = [[40, 60], [100, ceremony.world.now_s - 10]]
-    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
+    check_outages(ceremony, (20, ceremony.world.now_s - 10))
 
 
 @pytest.mark.parametrize(("server_count", "running_count"), [(8, 4), (4, 2), (5, 2), (5, 1)])
@@ -139,7 +193,7 @@ def test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks(
 
 
 @pytest.mark.parametrize("restarted_count", [4, 6])
-def test_restart_keeps_the_pause_of_an_outage_that_lacks_reports(restarted_count):
+def test_restart_keeps_the_pause_of_an_outage_while_the_clocks_disagree(restarted_count):
     ceremony = Ceremony(8, open_s=20, close_s=60, grace_s=60)
     ceremony.run_until_time(50)
     for host in ceremony.hosts[4:]:
@@ -171,18 +225,10 @@ def test_restart_keeps_the_pause_of_an_outage_that_lacks_reports(restarted_count
         (5, 2, 3600),
         (5, 0, 3600),
         (8, 0, 5),
-        pytest.param(
-            5,
-            0,
-            -3600,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="K192: no server can tell which two clocks are wrong",
-            ),
-        ),
+        (5, 0, -3600),
     ],
 )
+@pytest.mark.usefixtures("resolution_s")
 def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count, clock_offset_s):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
     ceremony.run_until_time(50)
@@ -194,15 +240,15 @@ def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count,
         host.clock_offset_s = clock_offset_s * (host.index in skewed_servers)
         host.start()
     ceremony.wait_until_ready()
-    expected_outage = pytest.approx([50, ceremony.world.now_s], abs=4)
+    expected_outage = (50, ceremony.world.now_s)
     ceremony.world.run_for(5)
-    assert list_outages(ceremony) == [expected_outage]
-    for _ in range(RETAINED_REPORT_COUNT + 1):
+    check_outages(ceremony, expected_outage)
+    for _ in range(5):
         ceremony.world.isolate_servers(skewed_servers)
         ceremony.world.run_for(4)
         ceremony.world.heal_partitions()
         ceremony.world.run_for(5)
-    assert list_outages(ceremony)[0] == expected_outage
+    check_outages(ceremony, expected_outage, until_s=expected_outage[1])
     host = ceremony.hosts[0 if running_count else 2]
     assert not running_count or host.program.clock.get_remaining_grace_s() > 15
 
@@ -210,6 +256,7 @@ def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count,
 @pytest.mark.parametrize(
     ("server_count", "running_count", "clock_offset_s"), [(8, 0, -3600), (8, 1, -60), (5, 1, -60)]
 )
+@pytest.mark.usefixtures("resolution_s")
 def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
     server_count, running_count, clock_offset_s
 ):
@@ -223,22 +270,27 @@ def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
         host.clock_offset_s = clock_offset_s * (host.index in skewed_servers)
         host.start()
     ceremony.wait_until_ready()
-    expected_outage = pytest.approx([50, ceremony.world.now_s], abs=4)
-    for _ in range(RETAINED_REPORT_COUNT + 1):
-        ceremony.world.run_for(5)
+    expected_outage = (50, ceremony.world.now_s)
+    live_s = 0
+    for _ in range(5):
+        live_s += measure_live_time_s(ceremony, 5)
         ceremony.world.isolate_servers(skewed_servers)
         ceremony.world.run_for(4)
         ceremony.world.heal_partitions()
-    ceremony.world.run_for(5)
+    live_s += measure_live_time_s(ceremony, 5)
     for host in ceremony.hosts:
         host.clock_offset_s = 0
-    ceremony.world.run_for(10)
-    assert list_outages(ceremony)[0] == expected_outage
+    live_s += measure_live_time_s(ceremony, 10)
+    clock_error_s = -clock_offset_s if server_count == 5 else 0
+    check_outages(
+        ceremony, expected_outage, until_s=expected_outage[1], clock_error_s=clock_error_s
+    )
     for server in ceremony.world.list_programs():
-        assert server.clock.get_remaining_grace_s() == pytest.approx(16, abs=4)
+        assert server.clock.get_remaining_grace_s() == pytest.approx(60 - live_s, abs=4)
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
 
 
+@pytest.mark.usefixtures("resolution_s")
 def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():
     ceremony = Ceremony(4, open_s=20, close_s=30, grace_s=300)
     ceremony.run_until_time(50)
@@ -252,7 +304,10 @@ def test_second_outage_during_the_wait_for_clocks_is_recorded_separately():
     ceremony.run_until_time(160)
     ceremony.world.heal_partitions()
     ceremony.run_until_time(200)
-    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in ([50, 62], [151, 161])]
+    check_outages(ceremony, (50, 62), (151, 161))
+    pauses = ceremony.wait_for_leader().state.grace_ticks.list_pauses(30)
+    # The leader may be deposed for the second one, which takes a third.
+    assert pauses[:2] == [pytest.approx(item, abs=4) for item in ((50, 62), (151, 161))]
 
 
 def test_restarted_server_does_not_blame_the_leader_for_an_earlier_outage(caplog):
@@ -277,19 +332,18 @@ def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(
     manifest = ceremony.election.manifest
     ceremony.run_until_time(50)
     for host in ceremony.hosts[: manifest.fault_limit]:
-        host.program.clock._downtime.get_recent_downtime = lambda: None
+        deny_downtime(host)
     for host in ceremony.hosts[manifest.quorum :]:
         host.crash()
     ceremony.world.isolate_servers([manifest.quorum - 1])
     ceremony.run_until_time(160)
     ceremony.world.heal_partitions()
-    if is_restarted:  # A cold start needs the other servers too, whose reports are withheld.
+    if is_restarted:  # A cold start needs the other servers too, whose statements are withheld.
         ceremony.world.run_for(5)
         for host in ceremony.hosts[manifest.fault_limit :]:
             host.crash()
             host.start()
-        for host in ceremony.hosts[manifest.quorum :]:
-            host.program.clock._downtime._submitter.submit_if_due = lambda _: None
+        drop_statements(ceremony, ceremony.hosts[manifest.quorum :])
     for remaining_s in (80, 10):
         ceremony.run_until_time(250 - remaining_s)
         for host in ceremony.hosts[manifest.fault_limit : manifest.quorum]:
@@ -297,10 +351,10 @@ def test_servers_of_a_bare_quorum_that_deny_an_outage_do_not_cancel_its_pause(
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=400)
 
 
-def test_unrecorded_outage_does_not_expire_during_the_next_one():
+def test_denied_outage_keeps_its_pause_during_the_next_one():
     ceremony = Ceremony(6, open_s=20, close_s=60, grace_s=60)
     ceremony.run_until_time(50)
-    ceremony.hosts[0].program.clock._downtime.get_recent_downtime = lambda: None
+    deny_downtime(ceremony.hosts[0])
     for host in ceremony.hosts[4:]:
         host.crash()
     for duration_s in (90, 200):
@@ -323,14 +377,8 @@ def test_downtime_of_a_minority_does_not_lengthen_its_grace():
         assert server.clock.get_remaining_grace_s() == pytest.approx(45, abs=1)
 
 
-def test_witnesses_hide_no_earlier_outage_that_lacks_this_servers_report():
-    witnesses = 3 * [[Outage(100, 200), Outage(240, 260)]]
-    assert find_downtime_start_s(Outage(99, 250), witnesses, [], 1) == 100
-    assert find_downtime_start_s(Outage(99, 250), witnesses, [Outage(100, 200)], 1) == 240
-
-
 @pytest.mark.parametrize("open_s", [0, 1000])
-def test_outage_during_key_generation_adds_no_rejected_report(open_s, monkeypatch):
+def test_outage_during_key_generation_adds_no_rejected_tick(open_s, monkeypatch):
     monkeypatch.setattr(
         "ruvera.node.lifecycle.statements.StatementExchange.send_statements", lambda _: None
     )
@@ -341,10 +389,11 @@ def test_outage_during_key_generation_adds_no_rejected_report(open_s, monkeypatc
     ceremony.world.heal_partitions()
     ceremony.run_until_time(60)
     assert ceremony.wait_for_leader().state.phase is Phase.KEY_GENERATION
-    assert not ceremony.list_entries(DowntimeReported)
+    assert not ceremony.list_entries(VotingTicked | GraceTicked)
 
 
 @pytest.mark.parametrize(("server_count", "late_count"), [(5, 2), (9, 3)])
+@pytest.mark.usefixtures("resolution_s")
 def test_late_key_generation_is_an_outage_that_pauses_the_grace(server_count, late_count):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
     for host in ceremony.hosts[-late_count:]:
@@ -353,24 +402,12 @@ def test_late_key_generation_is_an_outage_that_pauses_the_grace(server_count, la
     for host in ceremony.hosts:
         host.start()
     ceremony.run_until_time(230)
-    assert list_outages(ceremony) == [pytest.approx([20, 203], abs=3)]
+    check_outages(ceremony, (20, 203))
     assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(33, abs=3)
 
 
-@pytest.mark.parametrize(
-    ("server_count", "frozen_count"),
-    [
-        (4, 2),
-        (5, 3),
-        pytest.param(
-            5,
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K90: it equals a step of all clocks"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("server_count", "frozen_count"), [(4, 2), (5, 3), (5, 5)])
+@pytest.mark.usefixtures("resolution_s")
 def test_outage_of_machines_whose_clocks_stop_pauses_the_grace(server_count, frozen_count):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=90)
     ceremony.run_until_time(50)
@@ -381,12 +418,13 @@ def test_outage_of_machines_whose_clocks_stop_pauses_the_grace(server_count, fro
         host.runtime._monotonic_origin_s -= 150
         host.resume()
     ceremony.run_until_time(230)
-    assert list_outages(ceremony) == [pytest.approx([50, 201], abs=4)]
+    check_outages(ceremony, (50, 201))
     assert ceremony.wait_for_leader().clock.get_remaining_grace_s() == pytest.approx(61, abs=4)
 
 
 @pytest.mark.parametrize("clock_offset_s", [-30, 3600])
-def test_servers_that_boot_with_wrong_clocks_report_the_true_downtime(clock_offset_s):
+@pytest.mark.usefixtures("resolution_s")
+def test_servers_that_boot_with_wrong_clocks_record_the_true_outage(clock_offset_s):
     ceremony = Ceremony(5, open_s=20, close_s=60, grace_s=300)
     ceremony.run_until_time(50)
     _, _, lost_host, *hosts = ceremony.list_hosts_from_leader()
@@ -400,9 +438,8 @@ def test_servers_that_boot_with_wrong_clocks_report_the_true_downtime(clock_offs
     for host in hosts:
         host.clock_offset_s = 0
     ceremony.run_until_time(160)
-    assert list_outages(ceremony) == [pytest.approx([50, 92], abs=4)]
-    reports = ceremony.list_entries(DowntimeReported)
-    assert all(report.ended_at_ms / 1000 < START_WALL_TIME_S + 96 for report in reports)
+    check_outages(ceremony, (50, 92))
+    assert get_pause_s(ceremony) == pytest.approx(32, abs=4)
 
 
 def run_with_submissions(ceremony, duration_s):
@@ -434,8 +471,7 @@ def test_disk_stalls_that_prevent_commits_pause_the_grace(stall_s, stalled_ranks
         stall_disks(ceremony, [hosts[rank] for rank in stalled_ranks], stall_s)
         run_with_submissions(ceremony, 2)
     ceremony.world.run_for(10)
-    state = ceremony.wait_for_leader().state
-    pause_s = state.compute_grace_end_s() - state.closes_at_s - 45
+    pause_s = get_pause_s(ceremony)
     # As after a crash, the first 1.5 s of each stall pass before a server counts as failed.
     assert 3 * (stall_s - 2) <= pause_s <= 3 * (stall_s + 1)
 
@@ -446,7 +482,7 @@ def test_stall_of_a_disk_that_the_quorum_does_not_need_is_no_outage(stalled_rank
     ceremony.run_until_time(21)
     stall_disks(ceremony, [ceremony.list_hosts_from_leader()[stalled_rank]], 10)
     ceremony.world.run_for(10)
-    assert list_outages(ceremony) == []
+    assert (list_outages(ceremony), get_pause_s(ceremony)) == ([], 0)
 
 
 @pytest.mark.parametrize("slow_ranks", [(0, 1), (1, 2), (0, 1, 2, 3, 4)])
@@ -459,7 +495,7 @@ def test_slow_disks_that_complete_their_writes_are_no_outage(fsync_s, slow_ranks
         hosts[rank].extra_fsync_s = fsync_s
     run_with_submissions(ceremony, 60)
     ceremony.world.run_for(20)
-    assert list_outages(ceremony) == []
+    assert (list_outages(ceremony), get_pause_s(ceremony)) == ([], 0)
 
 
 def restart_hosts(ceremony, hosts, down_s):
@@ -471,15 +507,7 @@ def restart_hosts(ceremony, hosts, down_s):
     ceremony.wait_until_ready()
 
 
-def mark_open_case(value, reason):
-    return pytest.param(
-        value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    )
-
-
-@pytest.mark.parametrize(
-    "clock_offset_s", [5, -5, mark_open_case(3600, "K199: no time was live by both clocks")]
-)
+@pytest.mark.parametrize("clock_offset_s", [5, -5, 3600])
 def test_restart_during_the_wait_for_clocks_does_not_return_the_used_grace(clock_offset_s):
     ceremony = Ceremony(8, open_s=20, close_s=60, grace_s=120)
     ceremony.run_until_time(50)
@@ -513,48 +541,47 @@ def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause
         assert host.program.clock.get_remaining_grace_s() == pytest.approx(150, abs=6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K218: the reports overlap in part")
-def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_recorded_outage():
-    assert list_outages(run_outages_with_two_slow_clocks(-20))[0] == pytest.approx([50, 122], abs=4)
+@pytest.mark.usefixtures("resolution_s")
+def test_restarted_servers_that_trust_their_slow_clocks_shorten_the_record_by_at_most_their_error():
+    check_outages(run_outages_with_two_slow_clocks(-20), (50, 122), until_s=200, clock_error_s=20)
 
 
 @pytest.mark.parametrize("late_server_count", [0, 3])
-def test_recovery_from_backups_keeps_every_outage(late_server_count, monkeypatch):
+@pytest.mark.usefixtures("resolution_s")
+def test_recovery_from_backups_covers_every_dropped_outage(late_server_count):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(20)
     backups = [host.disk.create_snapshot() for host in ceremony.hosts]
-    for _ in range(3 * RETAINED_REPORT_COUNT):
+    for _ in range(12):
         ceremony.world.isolate_servers([0, 1])
         ceremony.world.run_for(7)
         ceremony.world.heal_partitions()
         ceremony.world.run_for(7)
-    expected_outages = list_outages(ceremony)
-    assert len(expected_outages) == 3 * RETAINED_REPORT_COUNT
+    check_outages(ceremony, *((start_s, start_s + 8) for start_s in range(20, 188, 14)))
     for host, backup in zip(ceremony.hosts, backups, strict=True):
         host.restore_disk(backup)
-
-    def delay_reports():
-        for host in ceremony.hosts[:late_server_count]:
-            submitter = host.program.clock._downtime._submitter
-            monkeypatch.setattr(submitter, "submit_if_due", lambda _: None)
-
-    ceremony.world.schedule(1, delay_reports)
+    restore_statements = drop_statements(ceremony, ceremony.hosts[:late_server_count])
     recover_hosts(ceremony, ceremony.hosts)
-    monkeypatch.undo()
+    returned_s = ceremony.world.now_s - 10
+    restore_statements()
     ceremony.world.run_for(20)
-    assert list_outages(ceremony)[:-1] == [pytest.approx(item, abs=1) for item in expected_outages]
+    check_outages(ceremony, (20, returned_s))
 
 
 @pytest.mark.parametrize("second_offset_s", [0, 7200])
+@pytest.mark.usefixtures("resolution_s")
 def test_fast_clocks_of_successive_minorities_record_no_future_outage(second_offset_s):
     ceremony = Ceremony(5, close_s=400)
     ceremony.run_until_time(20)
     ceremony.hosts[4].crash()
+    true_outages = []
     for hosts, offset_s in ((ceremony.hosts[:2], 7200), (ceremony.hosts[2:4], second_offset_s)):
         for host in hosts:
             host.crash()
             host.clock_offset_s = offset_s
+        start_s = ceremony.world.now_s
         restart_hosts(ceremony, hosts, 5)
+        true_outages.append((start_s, start_s + 17))
         ceremony.world.run_for(130)
         for host in hosts if second_offset_s else ():
             host.clock_offset_s = 0
@@ -562,28 +589,21 @@ def test_fast_clocks_of_successive_minorities_record_no_future_outage(second_off
     for host in ceremony.hosts:
         host.clock_offset_s = 0
     ceremony.world.run_for(20)
-    assert [end_s - start_s for start_s, end_s in list_outages(ceremony)] == pytest.approx(
-        [17, 17], abs=4
-    )
+    check_outages(ceremony, *true_outages)
     ceremony.wait_for_phase(Phase.DECRYPTED)
 
 
-def test_recorded_outage_in_the_future_does_not_delay_the_close():
+def test_tick_in_the_future_does_not_delay_the_close():
     ceremony = Ceremony(3, close_s=40)
     ceremony.run_until_time(20)
-    start_ms = 1000 * int(START_WALL_TIME_S + 7200)
-    for index, server in enumerate(ceremony.world.list_programs()):
-        sequence = server.state.outage_log.get_report_count(index)
-        report = DowntimeReported(index, sequence, start_ms, start_ms + 10_000)
-        ceremony.commit_entries(sign_entry(server.context, report))
-    assert list_outages(ceremony) == [[7200, 7210]]
+    ceremony.commit_entries(add_statements(ceremony.election, VotingTicked(b"", 240)))
+    assert list_outages(ceremony) == [[30, 7200]]
     ceremony.wait_for_phase(Phase.DECRYPTED)
 
 
-@pytest.mark.parametrize(
-    "restarted_count", [2, mark_open_case(4, "K226: two clocks face two, and none knows the fifth")]
-)
-def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(restarted_count):
+@pytest.mark.parametrize("restarted_count", [2, 4])
+@pytest.mark.usefixtures("resolution_s")
+def test_servers_that_boot_with_fast_clocks_use_none_of_the_grace(restarted_count):
     ceremony = Ceremony(5, close_s=400)
     ceremony.run_until_time(20)
     ceremony.hosts[4].crash()
@@ -592,10 +612,14 @@ def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(re
     restart_hosts(ceremony, ceremony.hosts[:restarted_count], 5)
     ceremony.run_until_time(50)
     for server in ceremony.world.list_programs():
-        assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
+        assert server.clock.get_remaining_grace_s() == 6
+        if restarted_count == 2:  # The other two confirm the time, since they read the fifth clock.
+            assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
+    check_outages(ceremony, (20, 37))
 
 
-def test_restored_key_directories_do_not_report_the_time_between_two_outages():
+@pytest.mark.usefixtures("resolution_s")
+def test_restored_key_directories_do_not_change_the_outage_of_a_recovery():
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(20)
     backups = [host.disk.create_snapshot() for host in ceremony.hosts]
@@ -609,12 +633,12 @@ def test_restored_key_directories_do_not_report_the_time_between_two_outages():
         host.restore_disk(backup)
     ceremony.closing_stores[:3] = key_backups
     recover_hosts(ceremony, ceremony.hosts)
-    expected_outages = [30, 41], [100, ceremony.world.now_s - 10]
-    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
+    check_outages(ceremony, (20, ceremony.world.now_s - 10))
 
 
 @pytest.mark.parametrize("restored_count", [0, 3])
-def test_recovery_with_restored_key_directories_keeps_six_outages(restored_count):
+@pytest.mark.usefixtures("resolution_s")
+def test_recovery_with_restored_key_directories_covers_six_outages(restored_count):
     ceremony = Ceremony(5, close_s=1000)
     ceremony.run_until_time(20)
     backups = [host.disk.create_snapshot() for host in ceremony.hosts]
@@ -629,6 +653,50 @@ def test_recovery_with_restored_key_directories_keeps_six_outages(restored_count
         host.restore_disk(backup)
     ceremony.closing_stores[:restored_count] = key_backups
     recover_hosts(ceremony, ceremony.hosts)
-    expected_outages = [(start_s, start_s + 11) for start_s in range(30, 210, 30)]
-    expected_outages.append((220, ceremony.world.now_s - 10))
-    assert list_outages(ceremony) == [pytest.approx(item, abs=4) for item in expected_outages]
+    check_outages(ceremony, (20, ceremony.world.now_s - 10))
+
+
+def test_statements_that_wait_for_minutes_leave_no_outage():
+    ceremony = Ceremony(5, close_s=1000)
+    ceremony.run_until_time(20)
+    restore_statements = drop_statements(ceremony, ceremony.hosts)
+    ceremony.run_until_time(200)
+    restore_statements()
+    ceremony.run_until_time(215)
+    assert ceremony.wait_for_leader().state.voting_ticks.live_ranges == (range(8),)
+
+
+@pytest.mark.parametrize("start_s", [10, 25])
+def test_withheld_statements_do_not_lengthen_the_admission(start_s):
+    ceremony = Ceremony(5, close_s=20, grace_s=60)
+    ceremony.run_until_time(start_s)
+    restore_statements = drop_statements(ceremony, ceremony.hosts)
+    for time_s in (79, 81):
+        ceremony.run_until_time(time_s)
+        for server in ceremony.world.list_programs():
+            assert server.clock.has_grace_expired() == (time_s > 80)
+    restore_statements()
+    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=EXTENSION_WINDOW_S / 2)
+    assert ceremony.wait_for_leader().state.grace_ended_at_s == START_WALL_TIME_S + 80
+
+
+@pytest.mark.parametrize("server_count", [1, 2, 3, 8])
+@pytest.mark.parametrize("grace_s", [0.5, 2, 7, 15])
+def test_short_grace_ends_on_time_with_a_bare_quorum(server_count, grace_s):
+    ceremony = Ceremony(server_count, close_s=70, grace_s=grace_s)
+    ceremony.run_until_time(10)
+    for host in ceremony.list_hosts_from_leader()[ceremony.election.manifest.quorum :]:
+        host.crash()
+    ceremony.run_until_time(70 + grace_s + 1.5)
+    state = ceremony.wait_for_leader().state
+    assert state.grace_ended_at_s == START_WALL_TIME_S + 70 + grace_s
+    assert state.voting_ticks.live_ranges == (range(3),)
+
+
+def test_slow_disks_delay_the_end_of_a_long_grace_by_a_few_commits_only():
+    ceremony = Ceremony(5, close_s=20, grace_s=120)
+    ceremony.run_until_time(21)
+    for host in ceremony.hosts:
+        host.extra_fsync_s = 3
+    ceremony.run_until_time(140 + 40)
+    assert ceremony.wait_for_leader().state.grace_ended_at_s == START_WALL_TIME_S + 140

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.messages import Append
-from ruvera.node.lifecycle.outage_monitor import OutageReport
+from ruvera.node.lifecycle.live_list_monitor import NotLive
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.test_malicious_servers import FIRST_LEADER
@@ -87,7 +87,7 @@ def test_false_reports_beside_a_server_that_is_not_live_depose_nobody():
         world, term = election.world, election.context.replica.term
         world.block_links([2], [FIRST_LEADER])
         for _ in range(60):
-            world.hosts[3].runtime.broadcast(range(5), OutageReport())
+            world.hosts[3].runtime.broadcast(range(5), NotLive())
             world.run_for(1)
         assert {node.context.replica.term for node in election.list_honest_nodes()} == {term}
 

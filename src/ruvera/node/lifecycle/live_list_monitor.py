@@ -21,11 +21,11 @@ MAX_BLOCKED_TICK_COUNT = round(2 * REPORT_LIFETIME_S / TICK_INTERVAL_S)
 MAX_SLOW_DISK_BLOCKED_TICK_COUNT = MAX_BLOCKED_TICK_COUNT + round(18 / TICK_INTERVAL_S)
 
 
-class OutageReport(Record, frozen=True, tag="outage_report"):
+class NotLive(Record, frozen=True, tag="not_live"):
     """States that its sender has recently been live for less than half of the time."""
 
 
-class OutageMonitor:
+class LiveListMonitor:
     """A working leader has Q live servers, so at most n - Q + f servers report an outage.
 
     Both tick counts fall as slowly as they rise, so a short live period resets neither.
@@ -37,13 +37,13 @@ class OutageMonitor:
         self._outage_tick_count = 0
         self._blocked_tick_counts: Counter[int] = Counter()  # by leader
         self._report_times_s = [-inf] * context.manifest.server_count
-        context.runtime.subscribe(OutageReport, self._handle_report)
+        context.runtime.subscribe(NotLive, self._handle_report)
 
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, TICK_INTERVAL_S, self._handle_tick)
 
-    def _handle_report(self, sender: int, _report: OutageReport) -> None:
+    def _handle_report(self, sender: int, _report: NotLive) -> None:
         self._report_times_s[sender] = self._context.runtime.get_monotonic_s()
 
     def _handle_tick(self) -> None:
@@ -68,7 +68,7 @@ class OutageMonitor:
         self._outage_tick_count = max(self._outage_tick_count + (1 if is_down else -1), 0)
         if self._outage_tick_count >= REPORT_INTERVAL_TICK_COUNT:
             self._outage_tick_count = 0
-            context.runtime.broadcast(range(context.manifest.server_count), OutageReport())
+            context.runtime.broadcast(range(context.manifest.server_count), NotLive())
 
     def _are_too_few_live(self) -> bool:
         manifest = self._context.manifest

@@ -1,0 +1,120 @@
+"""The time in which the ledger was live, as its ticks record it.
+
+The time from `opens_at_s` on is divided into intervals, and each one in which the ledger is live
+gets a VotingTicked entry. The intervals without one are the outages. In the grace, GraceTicked
+entries also count the live seconds, so an outage pauses the grace by adding none.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from math import floor
+from statistics import median_low
+from typing import NamedTuple
+
+from ruvera.election.entries import GraceTicked
+
+VOTING_TICK_INTERVAL_S = 30
+# A restart of a majority returns at most this much of the used grace.
+GRACE_TICK_INTERVAL_MS = 2000
+# A change of leader is shorter, and so is the error of a clock reading.
+MIN_PAUSE_S = 2
+MAX_GRACE_PAUSE_S = 3600
+
+
+class TimeRange(NamedTuple):
+    """Two Unix times."""
+
+    started_at_s: float
+    ended_at_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class VotingTicks:
+    """`live_ranges` are the sorted, disjoint unions of the intervals that have a tick."""
+
+    opens_at_s: float
+    live_ranges: tuple[range, ...] = ()
+
+    def get_interval_index(self, time_s: float) -> int:
+        """Return the index of the interval with the Unix time `time_s`."""
+        return floor((time_s - self.opens_at_s) / VOTING_TICK_INTERVAL_S)
+
+    def get_proved_time_s(self) -> float:
+        """Return a Unix time that has passed, or 0. Briefly fast clocks tick at most twice."""
+        ranges = (item for item in reversed(self.live_ranges) if len(item) > 2 or item.start == 0)
+        return next((self._get_start_s(item[-1]) for item in ranges), 0.0)
+
+    def has_tick(self, interval_index: int) -> bool:
+        """Return whether the interval has a tick."""
+        return any(interval_index in item for item in reversed(self.live_ranges))
+
+    def add_tick(self, interval_index: int) -> "VotingTicks":
+        """Return a copy with a tick for the interval, which must have none yet."""
+        index = interval_index
+        start = next((item.start for item in self.live_ranges if item.stop == index), index)
+        stop = next((item.stop for item in self.live_ranges if item.start == index + 1), index + 1)
+        earlier = [item for item in self.live_ranges if item.stop < start]
+        later = [item for item in self.live_ranges if item.start > stop]
+        return replace(self, live_ranges=(*earlier, range(start, stop), *later))
+
+    def list_outages(self) -> list[TimeRange]:
+        """Return the sorted unions of the intervals that lack a tick and precede one."""
+        return [
+            TimeRange(self._get_start_s(before.stop), self._get_start_s(after.start))
+            for before, after in pairwise((range(0), *self.live_ranges))
+            if before.stop < after.start
+        ]
+
+    def _get_start_s(self, interval_index: int) -> float:
+        return self.opens_at_s + interval_index * VOTING_TICK_INTERVAL_S
+
+
+class _PauseTotal(NamedTuple):
+    """The sum of all pauses when the grace had `live_ms` of live time."""
+
+    live_ms: int
+    pause_s: int
+
+
+@dataclass(frozen=True, slots=True)
+class GraceTicks:
+    """The live time since the closing time, and the total of the pauses at each of its increases.
+
+    The clocks only date the pauses. No clock adds to `live_ms`.
+    """
+
+    live_ms: int = 0
+    pause_totals: tuple[_PauseTotal, ...] = (_PauseTotal(0, 0),)
+
+    def add_tick(self, tick: GraceTicked) -> "GraceTicks":
+        """Return a copy with the accepted `tick`."""
+        pause_s, totals = median_low(tick.pauses_ms) / 1000, self.pause_totals
+        # No pause shrinks, so a higher total came from a late tick or from briefly fast clocks.
+        while totals[-1].pause_s - pause_s >= MIN_PAUSE_S:
+            live_ms, totals = totals[-1].live_ms, totals[:-1]
+            if pause_s - totals[-1].pause_s >= MIN_PAUSE_S:
+                totals += (_PauseTotal(live_ms, round(pause_s)),)
+        if pause_s - totals[-1].pause_s >= MIN_PAUSE_S:
+            totals += (_PauseTotal(tick.live_ms, round(pause_s)),)
+        return GraceTicks(tick.live_ms, totals)
+
+    def compute_pause_s(self, grace_ms: int) -> int:
+        """Return by how much the grace ends late. It is the limit until `grace_ms` are used."""
+        if self.live_ms < grace_ms:
+            return MAX_GRACE_PAUSE_S
+        pause_s = max(item.pause_s for item in self.pause_totals if item.live_ms <= grace_ms)
+        return min(pause_s, MAX_GRACE_PAUSE_S)
+
+    def list_pauses(self, closes_at_s: float) -> list[TimeRange]:
+        """Return the sorted pauses. Each is dated up to one tick interval early."""
+        pauses = []
+        for (_, previous_s), (live_ms, pause_s) in pairwise(self.pause_totals):
+            unpaused_s = closes_at_s + max(live_ms - GRACE_TICK_INTERVAL_MS, 0) / 1000
+            pauses.append(TimeRange(unpaused_s + previous_s, unpaused_s + pause_s))
+        return pauses
+
+
+def sum_durations_s(ranges: Iterable[TimeRange], since_s: float) -> float:
+    """Return how much of the disjoint `ranges` lies after the Unix time `since_s`."""
+    return sum(max(end_s - max(start_s, since_s), 0.0) for start_s, end_s in ranges)

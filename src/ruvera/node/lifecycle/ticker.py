@@ -1,0 +1,168 @@
+"""Measures the time in which this server is live, and states the ticks that record it.
+
+A statement says only what its signer has seen: that it was live in an interval, or that it has
+been live for at least some seconds of the grace. So it stays true if it is withheld or replayed.
+"""
+
+from collections import deque
+from collections.abc import Iterator
+from itertools import count, islice, takewhile
+from math import inf
+
+from ruvera.consensus.disk_monitor import STALL_TIMEOUT_S
+from ruvera.election.entries import GraceTicked, VotingTicked, convert_to_ms
+from ruvera.ledger.state import Phase
+from ruvera.ledger.ticks import GRACE_TICK_INTERVAL_MS, MIN_PAUSE_S, VOTING_TICK_INTERVAL_S
+from ruvera.node import timing
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.majority_time import MajorityTime
+from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
+
+# A tick commits within this time, even on the slowest supported disks.
+MAX_TICK_DELAY_S = 15.0
+# Ticks continue for this long after the grace, so that they show the outages that delay the close.
+MAX_OVERTIME_MS = 600_000
+# Of each kind. They cover the slowest commit, and the terms of several leaders that withhold them.
+MAX_PENDING_TICK_COUNT = 32
+MAX_UNCONFIRMED_SECOND_COUNT = MAX_PENDING_TICK_COUNT * VOTING_TICK_INTERVAL_S
+
+
+class Ticker:
+    """Stores nothing: after a restart, it continues from the ledger's live time."""
+
+    def __init__(
+        self, context: NodeContext, time: MajorityTime, exchange: StatementExchange
+    ) -> None:
+        self._context = context
+        self._time = time
+        self._last_live_s = -inf
+        self._was_live = False
+        # How long the last failure went undetected, and how much of such time is still counted.
+        self._detection_delay_s = 0.0
+        self._overcount_s = 0.0
+        # The closing time and the recovery digest under which the values below were measured.
+        self._scope = self._get_scope()
+        self._live_intervals: deque[int] = deque(maxlen=MAX_PENDING_TICK_COUNT)
+        self._used_grace_s = 0.0
+        # `_used_grace_s` at the end of this server's last downtime after the closing time.
+        self._returned_at_s = -inf
+        # The monotonic seconds in which this server was live, and no majority of clocks agreed.
+        self._unconfirmed_seconds: deque[int] = deque(maxlen=MAX_UNCONFIRMED_SECOND_COUNT)
+        exchange.add_source(self._list_voting_drafts)
+        exchange.add_source(self._list_grace_drafts)
+
+    def get_used_grace_s(self) -> float:
+        """Return this server's live time since the closing time, or the ledger's if higher."""
+        own_s = self._used_grace_s if self._scope == self._get_scope() else 0.0
+        if own_s and self._was_live and not self._overcount_s:
+            elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
+            own_s += elapsed_s if elapsed_s < MIN_PAUSE_S else 0.0
+        return max(own_s, self._context.state.grace_ticks.live_ms / 1000)
+
+    def has_unrecorded_downtime(self) -> bool:
+        """Return whether the ledger may lack a pause that this server has seen, or sees now."""
+        live_ms = self._context.state.grace_ticks.live_ms
+        if self._context.runtime.get_monotonic_s() - self._last_live_s >= MIN_PAUSE_S:
+            return True
+        # Peers may have stated the next tick before the downtime, but not the one after it.
+        is_recorded = live_ms > 1000 * self._returned_at_s + GRACE_TICK_INTERVAL_MS
+        return not is_recorded and bool(self._list_next_live_times_ms())
+
+    def measure_time(self) -> None:
+        """Count the time since the last call. Call it several times within MIN_PAUSE_S."""
+        context, state = self._context, self._context.state
+        if self._scope != self._get_scope():
+            self._scope, self._used_grace_s, self._returned_at_s = self._get_scope(), 0.0, -inf
+            self._live_intervals.clear()
+            self._unconfirmed_seconds.clear()
+        is_live = context.replica.is_live and self._is_ticking()
+        has_leader = context.replica.leader_index is not None  # A deposal is noticed at once.
+        if self._was_live and has_leader and not context.replica.is_live:
+            is_stalled = context.replica.is_quorum_stalled
+            self._detection_delay_s = STALL_TIMEOUT_S if is_stalled else timing.FAILURE_DETECTION_S
+        self._was_live = is_live
+        if not is_live:
+            return
+        now_s = context.runtime.get_monotonic_s()
+        elapsed_s, self._last_live_s = now_s - self._last_live_s, now_s
+        is_downtime = elapsed_s >= MIN_PAUSE_S or self._detection_delay_s >= MIN_PAUSE_S
+        if is_downtime:
+            self._overcount_s = self._detection_delay_s
+        self._detection_delay_s = 0.0
+        self._record_intervals(now_s)
+        self._count_grace(0.0 if is_downtime else elapsed_s)
+        if is_downtime and self._time.get_time_s() > state.closes_at_s:
+            self._returned_at_s = self._used_grace_s
+
+    def _record_intervals(self, now_s: float) -> None:
+        """Record the current interval, and again those that slow clocks may have dated early."""
+        ticks, seconds = self._context.state.voting_ticks, self._unconfirmed_seconds
+        live_times_s = [now_s]
+        if self._time.is_confirmed():
+            live_times_s[:0] = seconds
+            seconds.clear()
+        elif not seconds or seconds[-1] < int(now_s):
+            seconds.append(int(now_s))
+        offset_s = self._time.get_passed_time_s() - now_s
+        for time_s in (item + offset_s for item in live_times_s):
+            if time_s >= ticks.opens_at_s:
+                index = ticks.get_interval_index(time_s)
+                if index not in self._live_intervals:
+                    self._live_intervals.append(index)
+
+    def _count_grace(self, live_s: float) -> None:
+        state = self._context.state
+        correction_s = min(live_s, self._overcount_s)
+        self._overcount_s -= correction_s
+        used_s = max(self._used_grace_s + live_s - correction_s, state.grace_ticks.live_ms / 1000)
+        if state.grace_started_index is None:
+            # The grace runs without that entry, or a leader could lengthen it by withholding it.
+            used_s = min(used_s, max(self._time.get_passed_time_s() - state.closes_at_s, 0.0))
+        self._used_grace_s = used_s
+
+    def _get_scope(self) -> tuple[float, bytes]:
+        return self._context.state.closes_at_s, self._context.state.recovery_digest
+
+    def _is_ticking(self) -> bool:
+        state = self._context.state
+        is_open = state.phase is Phase.OPEN and state.grace_ended_index is None
+        return is_open and not state.is_grace_blocked
+
+    def _list_voting_drafts(self) -> Iterator[StatementDraft]:
+        state, indexes = self._context.state, self._live_intervals
+        if not (indexes and self._is_ticking() and self._scope == self._get_scope()):
+            return
+        # The next one is listed so that this server can collect statements that precede its own.
+        pending = sorted(
+            i for i in {*indexes, indexes[-1] + 1} if not state.voting_ticks.has_tick(i)
+        )
+        for index in pending:
+            entry = VotingTicked(state.recovery_digest, index)
+            delay_s = MAX_TICK_DELAY_S if index >= indexes[-1] - 1 else inf
+            yield StatementDraft(entry, index in indexes, delay_s)
+
+    def _list_grace_drafts(self) -> Iterator[StatementDraft]:
+        state, used_s = self._context.state, self.get_used_grace_s()
+        if state.grace_started_index is None or not self._is_ticking():
+            return
+        elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
+        passed_s = self._time.get_passed_time_s() - state.closes_at_s
+        may_state = self._was_live and elapsed_s < MIN_PAUSE_S and passed_s > -inf
+        for position, live_ms in enumerate(self._list_next_live_times_ms()):
+            entry = GraceTicked(state.recovery_digest, convert_to_ms(state.closes_at_s), live_ms)
+            is_reached = live_ms <= 1000 * used_s
+            # It grows while the tick waits for servers that were live for less time than this one.
+            pause_ms = 1000 * int(max(passed_s - live_ms / 1000, 0.0))
+            delay_s = inf if position else MAX_TICK_DELAY_S
+            yield StatementDraft(entry, may_state and is_reached, delay_s, pause_ms)
+            if not is_reached:
+                return
+
+    def _list_next_live_times_ms(self) -> list[int]:
+        """Return the values of the next grace ticks: the multiples of the interval, and the end."""
+        state, interval_ms = self._context.state, GRACE_TICK_INTERVAL_MS
+        live_ms, grace_ms = state.grace_ticks.live_ms, convert_to_ms(state.manifest.grace_s)
+        multiples_ms = count((live_ms // interval_ms + 1) * interval_ms, interval_ms)
+        multiples = takewhile(lambda item: item <= grace_ms + MAX_OVERTIME_MS, multiples_ms)
+        times_ms = {*islice(multiples, MAX_PENDING_TICK_COUNT), grace_ms}
+        return sorted(item for item in times_ms if item > live_ms)[:MAX_PENDING_TICK_COUNT]
