@@ -156,14 +156,18 @@ class Replica:
         return self._context.is_ready
 
     @property
+    def contact_age_s(self) -> float:
+        """The time since the last round of a leader."""
+        return self._context.runtime.get_monotonic_s() - self._context.last_append_monotonic_s
+
+    @property
     def is_live(self) -> bool:
         """Whether a leader recently reported this server and a quorum as live."""
         context = self._context
-        contact_age_s = context.runtime.get_monotonic_s() - context.last_append_monotonic_s
         return (
             context.is_ready
             and context.has_leader
-            and contact_age_s < LIVE_TIMEOUT_S
+            and self.contact_age_s < LIVE_TIMEOUT_S
             and len(context.live_servers) >= context.manifest.quorum
             and context.server_index in context.live_servers
         )

@@ -76,10 +76,8 @@ class Ticker:
             self._live_intervals.clear()
             self._unconfirmed_seconds.clear()
         is_live = context.replica.is_live and self._is_ticking()
-        has_leader = context.replica.leader_index is not None  # A deposal is noticed at once.
-        if self._was_live and has_leader and not context.replica.is_live:
-            is_stalled = context.replica.is_quorum_stalled
-            self._detection_delay_s = STALL_TIMEOUT_S if is_stalled else timing.FAILURE_DETECTION_S
+        if self._was_live and not context.replica.is_live:
+            self._detection_delay_s = self._estimate_detection_delay_s()
         self._was_live = is_live
         if not is_live:
             return
@@ -93,6 +91,15 @@ class Ticker:
         self._count_grace(0.0 if is_downtime else elapsed_s)
         if is_downtime and self._time.get_time_s() > state.closes_at_s:
             self._returned_at_s = self._used_grace_s
+
+    def _estimate_detection_delay_s(self) -> float:
+        """Return for how long the ledger had been down when this server stopped being live."""
+        replica = self._context.replica
+        if replica.is_quorum_stalled:
+            return STALL_TIMEOUT_S
+        if replica.leader_index is None:  # A deposal is noticed at once.
+            return min(replica.contact_age_s, timing.FAILURE_DETECTION_S)
+        return timing.FAILURE_DETECTION_S
 
     def _record_intervals(self, now_s: float) -> None:
         """Record the current interval, and again those that slow clocks may have dated early."""
