@@ -20,6 +20,7 @@ import click
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.credentials import format_code
+from ruvera.election.question import Question
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.neighbors import count_neighbors, run_neighbors
@@ -41,6 +42,7 @@ class _ClusterOptions:
     server_count: int
     voter_count: int
     option_count: int
+    questions: tuple[Question, ...]
     open_s: float
     close_s: float
     grace_s: float
@@ -61,6 +63,7 @@ def manage_cluster() -> None:
     "--voters", "voter_count", type=support.ROLL_SIZE, default=100, help="Test codes to write."
 )
 @support.option_count_option
+@support.questions_option
 @click.option("--open-s", type=support.DELAY, default=0, help="Seconds until voting opens.")
 @click.option("--close-s", type=support.DURATION, default=3600, help="Seconds until it closes.")
 @support.grace_option(default=SHORT_GRACE_S)
@@ -136,7 +139,13 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
     directory = options.directory
     neighbor_count = count_neighbors(options.close_s - options.open_s)
     roll_size = options.voter_count + (neighbor_count if options.has_neighbors else 0)
-    cluster = LocalCluster(directory, options.server_count, roll_size, options.option_count)
+    cluster = LocalCluster(
+        directory,
+        options.server_count,
+        roll_size,
+        options.option_count,
+        questions=options.questions,
+    )
     async with cluster:
         _write_codes(cluster, options.voter_count)
         now_s = int(time.time())

@@ -11,6 +11,7 @@ from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.credentials import format_code, format_link
 from ruvera.election.manifest import Manifest
+from ruvera.election.question import Question
 from ruvera.page.local_server import serve_local_site
 from ruvera.simulator.history import ServerResult
 from ruvera.simulator.local_cluster import LocalCluster
@@ -22,8 +23,9 @@ from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_interruptibly
 from ruvera.simulator.trace_generator import RateStep, TrafficProfile, generate_trace
 
-# Two cores sustain this rate.
+# Two cores sustain these rates.
 _VOTERS_PER_SECOND = 40
+_LONG_BALLOTS_PER_SECOND = 10
 _PERSONAL_LINK_COUNT = 3
 
 
@@ -45,6 +47,7 @@ _PERSONAL_LINK_COUNT = 3
     help="With --interactive: seconds until voting closes.",
 )
 @support.grace_option(default=SHORT_GRACE_S)
+@support.questions_option
 def run_demo(
     server_count: int,
     voter_count: int,
@@ -52,6 +55,7 @@ def run_demo(
     is_interactive: bool,
     close_s: float,
     grace_s: float,
+    questions: tuple[Question, ...],
 ) -> None:
     """Run a whole referendum on this machine and verify its result."""
     if is_interactive and output_directory:
@@ -59,23 +63,36 @@ def run_demo(
     with tempfile.TemporaryDirectory(prefix="ruvera-demo-") as directory:
         if is_interactive:
             run_interruptibly(
-                _run_interactive_demo(Path(directory), server_count, close_s, grace_s)
+                _run_interactive_demo(Path(directory), server_count, close_s, grace_s, questions)
             )
         else:
             _run_simulated_demo(
-                output_directory or Path(directory), server_count, voter_count, grace_s
+                output_directory or Path(directory), server_count, voter_count, grace_s, questions
             )
 
 
 def _run_simulated_demo(
-    output_directory: Path, server_count: int, voter_count: int, grace_s: float
+    output_directory: Path,
+    server_count: int,
+    voter_count: int,
+    grace_s: float,
+    questions: tuple[Question, ...],
 ) -> None:
-    profile = TrafficProfile(max_return_delay_s=3, repeat_share=0)
-    steps = [RateStep(voter_count, voter_count / _VOTERS_PER_SECOND)]
+    profile = TrafficProfile(max_return_delay_s=3, repeat_share=0, questions=questions)
+    steps = [
+        RateStep(
+            voter_count,
+            voter_count / (_LONG_BALLOTS_PER_SECOND if questions else _VOTERS_PER_SECOND),
+        )
+    ]
     rows = dict(enumerate(generate_trace(steps, profile, Random())))
     click.echo(f"{voter_count} devices will vote, and about {profile.dropout_share:.0%} vanish.")
     options = SimulationOptions(
-        server_count=server_count, rows=rows, output_directory=output_directory, grace_s=grace_s
+        server_count=server_count,
+        rows=rows,
+        output_directory=output_directory,
+        grace_s=grace_s,
+        questions=questions,
     )
     result = run_interruptibly(Simulation(options, click.echo).run())
     _print_results(result.manifest, result.results)
@@ -86,11 +103,15 @@ def _run_simulated_demo(
 
 
 async def _run_interactive_demo(
-    directory: Path, server_count: int, close_s: float, grace_s: float
+    directory: Path,
+    server_count: int,
+    close_s: float,
+    grace_s: float,
+    questions: tuple[Question, ...],
 ) -> None:
     click.echo(f"Starting {server_count} servers.")
     roll_size = _PERSONAL_LINK_COUNT + count_neighbors(close_s)
-    async with LocalCluster(directory, server_count, roll_size) as cluster:
+    async with LocalCluster(directory, server_count, roll_size, questions=questions) as cluster:
         await cluster.start(int(time.time()), time.time() + close_s, grace_s)
         await cluster.wait_until_open()
         async with serve_local_site(cluster.manifest, port=0) as site_url:
@@ -109,9 +130,11 @@ async def _run_interactive_demo(
 
 
 def _print_results(manifest: Manifest, results: list[ServerResult]) -> None:
-    click.echo(f"\n{manifest.questions[0].text}")
-    for result in results:
-        pairs = zip(manifest.options, result.counts or (), strict=False)
-        tally = ", ".join(f"{option} {count}" for option, count in pairs)
-        click.echo(f"  server {result.server}: {tally or 'no result'}")
+    for index, question in enumerate(manifest.questions):
+        click.echo(f"\n{question.text}")
+        for result in results:
+            counts = result.list_question_counts()[index] if result.counts else []
+            pairs = zip(question.options, counts, strict=False)
+            tally = ", ".join(f"{option} {count}" for option, count in pairs)
+            click.echo(f"  server {result.server}: {tally or 'no result'}")
     click.echo()

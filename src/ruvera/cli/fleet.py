@@ -7,10 +7,12 @@ import click
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, EXISTING_PATH
 from ruvera.election.manifest import DEFAULT_GRACE_S, load_manifest
+from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE
 from ruvera.simulator import election_setup
 from ruvera.simulator.fleet import run_observer
 from ruvera.simulator.fleet_report import merge_fleet_reports, read_fleet_reports
+from ruvera.simulator.questions import build_default_question
 from ruvera.simulator.tasks import run_interruptibly
 from ruvera.simulator.workload import read_rows
 
@@ -41,15 +43,22 @@ def manage_fleet() -> None:
 )
 @click.option("--roll-size", type=support.ROLL_SIZE, required=True, help="Voters on the roll.")
 @support.option_count_option
+@support.questions_option
 @support.seed_option
 @_output_option
 def prepare_fleet(
-    hosts_path: Path, roll_size: int, option_count: int, seed: int, output_directory: Path
+    hosts_path: Path,
+    roll_size: int,
+    option_count: int,
+    questions: tuple[Question, ...],
+    seed: int,
+    output_directory: Path,
 ) -> None:
     """Write a test roll and server keys, for any number of runs."""
     addresses = [address for _, address in read_rows(hosts_path, election_setup.ServerAddress)]
     roll = election_setup.derive_roll(seed, roll_size)
-    election_setup.prepare_election(output_directory, addresses, roll, option_count)
+    questions = questions or (build_default_question(option_count),)
+    election_setup.prepare_election(output_directory, addresses, roll, questions)
     click.echo(f"Prepared {len(addresses)} servers and {roll_size} voters in {output_directory}")
 
 

@@ -7,6 +7,7 @@ import click
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
 from ruvera.election.manifest import DEFAULT_GRACE_S
+from ruvera.election.question import Question
 from ruvera.simulator.fleet import ShardOptions, run_shard
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_interruptibly
@@ -16,6 +17,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 @click.command(context_settings={"show_default": True})
 @click.option("--servers", "server_count", type=support.SERVER_COUNT, help="Servers to start.")
 @click.option("--trace", "trace_path", type=EXISTING_FILE, required=True, help="trace.csv.")
+@support.questions_option
 @click.option("--faults", "faults_path", type=EXISTING_FILE, help="faults.csv.")
 @click.option(
     "--close-s",
@@ -48,6 +50,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 def run_simulation(
     server_count: int | None,
     trace_path: Path,
+    questions: tuple[Question, ...],
     faults_path: Path | None,
     close_s: float | None,
     grace_s: float | None,
@@ -73,6 +76,7 @@ def run_simulation(
         shard_options = ShardOptions(
             election_directory=election_directory,
             trace_path=trace_path,
+            questions=questions,
             shard=parse_shard(shard or "0/1"),
             output_directory=output_directory,
             worker_count=worker_count,
@@ -89,6 +93,7 @@ def run_simulation(
     options = SimulationOptions(
         server_count=server_count,
         rows=read_trace(trace_path),
+        questions=questions,
         output_directory=output_directory,
         faults=read_faults(faults_path, server_count) if faults_path else (),
         close_s=close_s,

@@ -2,13 +2,17 @@
 
 import math
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import click
+from click.core import ParameterSource
 
+from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE
-from ruvera.election.question import MIN_OPTION_COUNT
+from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.simulator.checker import PROMISES, Violation
+from ruvera.simulator.questions import read_questions
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.uncounted import select_unpermitted_causes
 from ruvera.simulator.workload import MAX_DURATION_S
@@ -32,12 +36,38 @@ ROLL_SIZE = click.IntRange(1, MAX_ROLL_SIZE)
 DURATION = FiniteRange(0.1, MAX_DURATION_S)
 DELAY = FiniteRange(0, MAX_DURATION_S)
 
+
+def _read_questions_option(
+    _context: click.Context, _parameter: click.Parameter, path: Path | None
+) -> tuple[Question, ...]:
+    return () if path is None else read_questions(path)
+
+
+def _reject_options_with_questions(
+    context: click.Context, _parameter: click.Parameter, option_count: int
+) -> int:
+    if (
+        context.params["questions"]
+        and context.get_parameter_source("option_count") is not ParameterSource.DEFAULT
+    ):
+        raise click.UsageError("--options and --questions are mutually exclusive")
+    return option_count
+
+
+questions_option = click.option(
+    "--questions",
+    type=EXISTING_FILE,
+    is_eager=True,  # The callback of --options reads it.
+    callback=_read_questions_option,
+    help="CSV with the columns option_count, min_choices and max_choices; one row a question.",
+)
 option_count_option = click.option(
     "--options",
     "option_count",
     type=click.IntRange(MIN_OPTION_COUNT, MAX_OPTION_COUNT),
     default=MIN_OPTION_COUNT,
-    help="Number of options of the question.",
+    callback=_reject_options_with_questions,
+    help="Without --questions: number of options of the only question.",
 )
 grace_option = partial(
     click.option,

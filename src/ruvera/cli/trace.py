@@ -59,6 +59,7 @@ _PROFILE_OPTIONS = [
     help="Sample voter indexes from a roll of this size.  [default: the number of voters]",
 )
 @support.option_count_option
+@support.questions_option
 @click.option("--cold", "is_cold", is_flag=True, help="Devices connect only when they cast.")
 @click.option("--seed", default=0, help="The same seed and options give the same trace.")
 @click.option(

@@ -10,9 +10,12 @@ from typing import NamedTuple
 import msgspec
 
 from ruvera.simulator.history import DeviceHistory, Probe, ServerResult, StoredSubtotal
+from ruvera.simulator.workload import parse_choice
 
 PROMISED_MIN_SET_SIZE = 10
 PROMISED_ANSWER_TIME_S = 300
+# The key of a selection is its option index, plus this multiple of its question index.
+_QUESTION_KEY_STRIDE = 1000
 
 PROMISES = {
     "P1": "every receipted ballot is stored",
@@ -58,7 +61,7 @@ def check_history(
         *check_subtotals(subtotals),
         *check_probes(probes, close_s + grace_s),
         *check_agreement(results, ballot_count),
-        *check_tally(results, Counter(history.choice for history in counted)),
+        *check_tally(results, count_selections(counted)),
         *(
             Violation("P7", f"no device cast the stored ballot of voter {voter_index}")
             for voter_index in unknown_voters
@@ -134,7 +137,7 @@ def check_probes(probes: Iterable[Probe], close_s: float) -> Iterator[Violation]
 
 
 def check_agreement(results: Sequence[ServerResult], ballot_count: int) -> Iterator[Violation]:
-    """Check that all servers report the same counts, and that they add up to `ballot_count`."""
+    """Check that all servers report the same counts, and that flat ones add up to `ballot_count`."""
     first_counts = next((result.counts for result in results if result.counts is not None), None)
     if not results:
         yield Violation("P6", "no server's result was recorded")
@@ -144,18 +147,38 @@ def check_agreement(results: Sequence[ServerResult], ballot_count: int) -> Itera
             yield Violation("P6", f"{name} published no result")
         elif result.counts != first_counts:
             yield Violation("P6", f"{name} reports {result.counts}, another {first_counts}")
-        elif sum(result.counts) != ballot_count:
+        elif (flat_counts := [item for item in result.counts if isinstance(item, int)]) and sum(
+            flat_counts
+        ) != ballot_count:
             yield Violation("P6", f"{name} reports {result.counts} for {ballot_count} ballots")
 
 
-def check_tally(results: Iterable[ServerResult], choices: Counter[int]) -> Iterator[Violation]:
-    """Check each published result against `choices`, the counted devices by option."""
+def count_selections(histories: Iterable[DeviceHistory]) -> Counter[int]:
+    """Return how many of `histories` selected each option of each question."""
+    return Counter(
+        _QUESTION_KEY_STRIDE * question_index + option
+        for history in histories
+        for question_index, answer in enumerate(parse_choice(history.choice))
+        for option in answer
+    )
+
+
+def check_tally(results: Iterable[ServerResult], selections: Counter[int]) -> Iterator[Violation]:
+    """Check each published result against `selections`, which `count_selections` returns."""
     for result in results:
-        if result.counts is not None and Counter(dict(enumerate(result.counts))) != choices:
+        published = {
+            _QUESTION_KEY_STRIDE * question_index + option: count
+            for question_index, counts in enumerate(result.list_question_counts())
+            for option, count in enumerate(counts)
+        }
+        if result.counts is not None and Counter(published) != selections:
+            chosen = {
+                divmod(key, _QUESTION_KEY_STRIDE): selections[key] for key in sorted(selections)
+            }
             yield Violation(
                 "P7",
                 f"server {result.server} reports {result.counts}; "
-                f"the counted devices chose {dict(sorted(choices.items()))}",
+                f"by question and option, the counted devices chose {chosen}",
             )
 
 

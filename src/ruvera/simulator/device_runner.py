@@ -22,7 +22,7 @@ from ruvera.simulator.history import DeviceHistory
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.report import DeviceRecord
 from ruvera.simulator.tasks import sleep_until
-from ruvera.simulator.workload import MIN_SLOW_RTT_MS, TraceRow
+from ruvera.simulator.workload import MIN_SLOW_RTT_MS, TraceRow, parse_choice
 
 _STEPS_BY_LAST_FRAME = {
     "hello": "connect",
@@ -60,7 +60,7 @@ async def run_device(
     await sleep_until(start_s + row.arrival_s)
     lateness_s = time.time() - start_s - row.arrival_s
     with suppress(DeviceVanishedError):
-        result = await client.cast(row.choice)
+        result = await client.cast(parse_choice(row.choice))
     await client.close()
     has_vanished, return_s = result is None, None
     if has_vanished and row.return_after_s is not None:

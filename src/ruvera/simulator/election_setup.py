@@ -13,7 +13,6 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import SECRET_SIZE, Credential
-from ruvera.election.decision_rules import Rules
 from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
@@ -62,13 +61,16 @@ def get_key_directory(prepared_directory: Path, server_index: int) -> Path:
 
 
 def prepare_election(
-    prepared_directory: Path, addresses: Sequence[ServerAddress], roll: Roll, option_count: int
+    prepared_directory: Path,
+    addresses: Sequence[ServerAddress],
+    roll: Roll,
+    questions: Sequence[Question],
 ) -> None:
     """Write the roll, fresh server keys and the manifest template to an empty directory."""
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
             election_id=roll.election_id,
-            questions=(_build_question(option_count),),
+            questions=tuple(questions),
             opens_at_s=0,
             closes_at_s=1,
             roll_size=roll.size,
@@ -78,17 +80,6 @@ def prepare_election(
         )
         (directory / _TEMPLATE_FILE).write_bytes(encode_manifest(template))
         roll.write(directory / ROLL_FILE)
-
-
-def _build_question(option_count: int) -> Question:
-    if option_count == 2:
-        return Question(
-            text="Should the federation install solar panels on its buildings?",
-            options=("No", "Yes"),
-            rules=Rules(motion_option=1, required_fraction=(1, 2), is_strict=True),
-        )
-    options = tuple(f"Plan {number}" for number in range(1, option_count + 1))
-    return Question(text="Which plan should the federation adopt?", options=options)
 
 
 def restore_roll(prepared_directory: Path, seed: int) -> None:

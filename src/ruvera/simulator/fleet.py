@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -13,6 +12,7 @@ from random import SystemRandom
 from ruvera.client.api import ApiClient
 from ruvera.election.manifest import Manifest, load_manifest
 from ruvera.election.parallel import get_core_count
+from ruvera.election.question import Question
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator import checker
 from ruvera.simulator.checker import StoredBallot, Violation
@@ -27,6 +27,7 @@ from ruvera.simulator.fleet_report import (
 from ruvera.simulator.monitor import Monitor, poll_random_servers, retry_request
 from ruvera.simulator.observation import compute_result_timeout_s, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
+from ruvera.simulator.questions import validate_choices
 from ruvera.simulator.report import DeviceRecord, build_device_report
 from ruvera.simulator.schedule import choose_worker_count, estimate_ballot_cpu_s
 from ruvera.simulator.summary import Summary, limit_violations, write_summary
@@ -49,6 +50,7 @@ class ShardOptions:
     trace_path: Path
     shard: Shard
     output_directory: Path
+    questions: Sequence[Question] = ()
     worker_count: int | None = None
     seed: int = 0
 
@@ -58,6 +60,8 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
     manifest, directory = load_manifest(options.election_directory), options.output_directory
     rows = read_trace(options.trace_path, options.shard)
     _validate_rows(rows, manifest)
+    if options.questions and tuple(options.questions) != manifest.questions:
+        raise InputError("--questions differs from the election's questions; omit it")
     create_output_directory(directory)
     log = ProgressLog(manifest, print_line)
     ballot_cpu_s = estimate_ballot_cpu_s(manifest.slot_count, manifest.server_count)
@@ -87,7 +91,7 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
             {history.voter_index: ballots[history.voter_index] for history in counted}
         ),
         violations=limit_violations(violations),
-        content=ShardReport(options.shard, devices, dict(Counter(item.choice for item in counted))),
+        content=ShardReport(options.shard, devices, dict(checker.count_selections(counted))),
     )
     write_fleet_report(directory, report)
     return write_summary(directory, devices, None, violations)
@@ -131,11 +135,12 @@ async def run_observer(
 def _validate_rows(rows: dict[int, TraceRow], manifest: Manifest) -> None:
     if time.time() > manifest.closes_at_s:
         raise InputError(f"the election closed {time.time() - manifest.closes_at_s:.0f} s ago")
+    validate_choices(rows, manifest.questions)
     for row_index, row in rows.items():
-        if row.voter_index >= manifest.roll_size or row.choice >= len(manifest.options):
+        if row.voter_index >= manifest.roll_size:
             raise InputError(
-                f"trace row {row_index} has voter_index {row.voter_index} and choice {row.choice}; "
-                f"the election has {manifest.roll_size} voters and {len(manifest.options)} options"
+                f"trace row {row_index} has voter_index {row.voter_index}; "
+                f"the election has {manifest.roll_size} voters"
             )
 
 

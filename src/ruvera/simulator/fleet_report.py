@@ -27,7 +27,7 @@ _CHECKSUM_MODULUS = 2**256
 
 
 class ShardReport(msgspec.Struct, tag="shard"):
-    """One shard's measurements, and the number of its counted devices for each option."""
+    """One shard's measurements, and the `count_selections` of its counted devices."""
 
     shard: Shard
     devices: DeviceReport
@@ -91,8 +91,7 @@ def merge_fleet_reports(reports: Sequence[FleetReport], output_directory: Path) 
     )
     if device_checksum != stored_checksum:
         description = (
-            f"the {choices.total()} ballots with receipts differ from "
-            f"the {servers.ballot_count} stored ballots"
+            f"the ballots with receipts differ from the {servers.ballot_count} stored ballots"
         )
         violations += [Violation("P1", description), Violation("P7", description)]
     create_output_directory(output_directory)

@@ -19,7 +19,7 @@ class DeviceHistory(msgspec.Struct, kw_only=True, gc=False):
 
     row_index: int
     voter_index: int
-    choice: int
+    choice: int | str
     behavior: Behavior
     cast_s: float
     finish_s: float
@@ -40,10 +40,19 @@ class StoredSubtotal(msgspec.Struct, gc=False):
 
 
 class ServerResult(msgspec.Struct):
-    """One entry of results.json. `counts` is None if the server published no result."""
+    """One entry of results.json. `counts` is None if the server published no result.
+
+    It has the count of each option of the only question, or such a list for each question.
+    """
 
     server: int
-    counts: list[int] | None
+    counts: list[int | list[int]] | None
+
+    def list_question_counts(self) -> list[list[int]]:
+        """Return the counts of each question, in either form of `counts`."""
+        flat_counts = [item for item in self.counts or () if isinstance(item, int)]
+        nested_counts = [item for item in self.counts or () if isinstance(item, list)]
+        return [flat_counts] if flat_counts else nested_counts
 
 
 class Probe(msgspec.Struct, kw_only=True, gc=False):

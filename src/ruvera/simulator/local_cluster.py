@@ -2,12 +2,14 @@
 
 import asyncio
 import shutil
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest
+from ruvera.election.question import Question
 from ruvera.errors import RuveraError
 from ruvera.server.admission import raise_descriptor_limit
 from ruvera.server.storage import initialize_data_directory
@@ -21,6 +23,7 @@ from ruvera.simulator.election_setup import (
 )
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.processes import reserve_port
+from ruvera.simulator.questions import build_default_question
 from ruvera.simulator.schedule import SHORT_GRACE_S
 from ruvera.simulator.server_process import LOOPBACK_HOST, ServerProcess
 from ruvera.simulator.tasks import run_with_background
@@ -51,13 +54,14 @@ class LocalCluster:
         option_count: int = 2,
         seed: int = 0,
         log_directory: Path | None = None,
+        questions: Sequence[Question] = (),
     ) -> None:
         self.directory = directory
         self.election_directory = directory / "election"
         self._prepared_directory = directory / "prepared"
         self._log_directory = log_directory or directory / "logs"
         self._roll_size = roll_size
-        self._option_count = option_count
+        self._questions = questions or (build_default_question(option_count),)
         self._seed = seed
         self._port_reservations = ExitStack()
         self.servers = [
@@ -83,7 +87,7 @@ class LocalCluster:
                 for index in range(len(self.servers))
             ]
             roll = derive_roll(self._seed, self._roll_size)
-            prepare_election(self._prepared_directory, addresses, roll, self._option_count)
+            prepare_election(self._prepared_directory, addresses, roll, self._questions)
             self._log_directory.mkdir(parents=True, exist_ok=True)
             self._port_reservations = stack.pop_all()
         return self

@@ -27,8 +27,12 @@ _MAX_PROBES_PER_SECOND = 25
 _RESTART_PROBE_INTERVAL_S = 0.05
 
 
-class _Counts(msgspec.Struct):
+class _QuestionCounts(msgspec.Struct):
     counts: list[int]
+
+
+class _Counts(msgspec.Struct):
+    questions: list[_QuestionCounts]
 
 
 async def try_request(request: Awaitable[T], timeout_s: float = _REQUEST_TIMEOUT_S) -> T | None:
@@ -71,9 +75,14 @@ async def poll_random_servers(
 
 
 class Monitor:
-    """Collects `probes` for the history checker and `samples` of each server's resource use."""
+    """Collects `probes` for the history checker and `samples` of each server's resource use.
 
-    def __init__(self, manifest: Manifest) -> None:
+    The counts of a sole single-choice question are flat, unless `nests_counts` is set.
+    """
+
+    def __init__(self, manifest: Manifest, *, nests_counts: bool = False) -> None:
+        is_single_choice = [question.is_single_choice for question in manifest.questions] == [True]
+        self._nests_counts = nests_counts or not is_single_choice
         self.probes: list[Probe] = []
         self.samples: list[list[ResourceSample]] = [[] for _ in manifest.servers]
         self._manifest = manifest
@@ -157,7 +166,8 @@ class Monitor:
                     timeout_s,
                     self._retry_interval_s,
                 )
-                return ServerResult(server_index, msgspec.json.decode(body, type=_Counts).counts)
+                counts = [item.counts for item in msgspec.json.decode(body, type=_Counts).questions]
+                return ServerResult(server_index, [*(counts if self._nests_counts else counts[0])])
             return ServerResult(server_index, None)
 
         return await asyncio.gather(*map(wait_for_result, self._indexes))

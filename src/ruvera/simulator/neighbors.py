@@ -9,6 +9,7 @@ from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.simulator.local_cluster import LocalCluster
+from ruvera.simulator.questions import draw_answers
 
 _NEIGHBORS_PER_SECOND = 10
 
@@ -30,5 +31,5 @@ async def run_neighbors(cluster: LocalCluster, first_voter_index: int) -> None:
                 break
             credential = cluster.get_credential(voter_index)
             client = VoterClient(manifest, election_key, credential, MemoryStateStore())
-            group.create_task(client.cast(rng.randrange(len(manifest.options))))
+            group.create_task(client.cast(draw_answers(manifest.questions, rng)))
             await asyncio.sleep(1 / _NEIGHBORS_PER_SECOND)

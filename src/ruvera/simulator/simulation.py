@@ -14,7 +14,7 @@ from ruvera.audit.record_reader import open_record
 from ruvera.audit.verify import verify_record
 from ruvera.election.manifest import DEFAULT_GRACE_S, Manifest
 from ruvera.election.parallel import get_core_count
-from ruvera.election.question import MIN_OPTION_COUNT
+from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError
@@ -25,6 +25,7 @@ from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.observation import Observation, observe_election
 from ruvera.simulator.output import ProgressLog, create_output_directory
+from ruvera.simulator.questions import build_default_question, validate_choices
 from ruvera.simulator.report import build_device_report
 from ruvera.simulator.schedule import (
     choose_worker_count,
@@ -51,6 +52,7 @@ class SimulationOptions:
     server_count: int
     rows: Mapping[int, TraceRow]
     output_directory: Path
+    questions: Sequence[Question] = ()
     faults: Sequence[Fault] = ()
     close_s: float | None = None
     grace_s: float | None = None
@@ -86,8 +88,10 @@ class Simulation:
             )
         self._options = options
         self._print_line = print_line
-        self._option_count = max(MIN_OPTION_COUNT, 1 + max(row.choice for row in rows))
-        ballot_cpu_s = estimate_ballot_cpu_s(self._option_count - 1, options.server_count)
+        self._questions = options.questions or (_infer_question(options.rows),)
+        validate_choices(options.rows, self._questions)
+        slot_count = sum(question.slot_count for question in self._questions)
+        ballot_cpu_s = estimate_ballot_cpu_s(slot_count, options.server_count)
         self._worker_count = options.worker_count or choose_worker_count(
             rows, ballot_cpu_s, get_core_count()
         )
@@ -110,14 +114,14 @@ class Simulation:
                 Path(directory).resolve(),
                 options.server_count,
                 self._roll_size,
-                self._option_count,
-                options.seed,
+                seed=options.seed,
+                questions=self._questions,
                 log_directory=output_directory / "logs",
             )
             async with (
                 cluster,
                 self._start_processes(cluster) as pool,
-                Monitor(cluster.manifest) as monitor,
+                Monitor(cluster.manifest, nests_counts=bool(options.questions)) as monitor,
             ):
                 return await run_with_background(
                     self._run_election(cluster, pool, monitor), cluster.watch_for_crashes()
@@ -205,6 +209,18 @@ class Simulation:
         return SimulationResult(cluster.manifest, results, summary)
 
 
+def _infer_question(rows: Mapping[int, TraceRow]) -> Question:
+    option_count = MIN_OPTION_COUNT
+    for row_index, row in rows.items():
+        if isinstance(row.choice, str):
+            raise InputError(
+                f"trace row {row_index} has choice {row.choice!r}; without --questions, expected "
+                "one option index"
+            )
+        option_count = max(option_count, row.choice + 1)
+    return build_default_question(option_count)
+
+
 async def _check_record(
     manifest: Manifest, record_directory: Path, results: Sequence[ServerResult]
 ) -> list[Violation]:
@@ -220,11 +236,11 @@ async def _check_record(
         verification = await asyncio.to_thread(verify_record, record_directory)
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]
-    counts = list(verification.result.counts or ())
+    counts = list(map(list, verification.result.tally.counts))
     with open_record(record_directory) as record:
         violations = list(check_decryption_order(record.read_lines(LEDGER_FILE, LedgerLine)))
     return violations + [
         Violation("P6", f"server {result.server} reports {result.counts}, the record {counts}")
         for result in results
-        if result.counts not in (None, counts)
+        if result.list_question_counts() not in ([], counts)
     ]

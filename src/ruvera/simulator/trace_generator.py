@@ -9,8 +9,17 @@ from statistics import NormalDist
 import msgspec
 
 from ruvera.election.manifest import MAX_ROLL_SIZE
+from ruvera.election.question import Question
 from ruvera.errors import InputError
-from ruvera.simulator.workload import MAX_DURATION_S, MIN_SLOW_RTT_MS, Behavior, TraceRow
+from ruvera.simulator.questions import draw_answers
+from ruvera.simulator.workload import (
+    MAX_DURATION_S,
+    MIN_SLOW_RTT_MS,
+    Behavior,
+    TraceChoice,
+    TraceRow,
+    format_choice,
+)
 
 _WEIGHTED_REGIONS = (0, 0, 0, 0, 1, 1, 1, 2, 2, 3)
 _MEDIAN_RTT_MS = 70
@@ -36,9 +45,13 @@ class RateStep:
 
 @dataclass(frozen=True, slots=True)
 class TrafficProfile:
-    """The mix of devices in a trace. Each share is a probability."""
+    """The mix of devices in a trace. Each share is a probability.
+
+    `questions` replaces the one question with `option_count` options.
+    """
 
     option_count: int = 2
+    questions: Sequence[Question] = ()
     dropout_share: float = 0.03
     return_share: float = 0.3
     max_return_delay_s: float = 10.0
@@ -100,13 +113,19 @@ def generate_row(
         arrival_s=round(arrival_s, 4),
         voter_index=voter_index,
         region=rng.choice(_WEIGHTED_REGIONS),
-        # Unequal shares make a tally with swapped options differ from the expected one.
-        choice=int(rng.random() ** 0.75 * profile.option_count),
+        choice=_draw_choice(profile, rng),
         rtt_ms=_draw_rtt_ms(profile, rng),
         vanish_at=vanish_at,
         return_after_s=return_after_s,
         behavior=rng.choice(_MALICIOUS_BEHAVIORS) if is_malicious else "honest",
     )
+
+
+def _draw_choice(profile: TrafficProfile, rng: Random) -> TraceChoice:
+    if profile.questions:
+        return format_choice(draw_answers(profile.questions, rng))
+    # Unequal shares make a tally with swapped options differ from the expected one.
+    return int(rng.random() ** 0.75 * profile.option_count)
 
 
 def _draw_rtt_ms(profile: TrafficProfile, rng: Random) -> int:

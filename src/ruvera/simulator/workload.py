@@ -1,4 +1,4 @@
-"""The two input formats of a simulation: trace.csv and faults.csv."""
+"""The input formats of a simulation: trace.csv and faults.csv."""
 
 import csv
 import re
@@ -11,6 +11,7 @@ from typing import Annotated, Literal, TextIO, TypeVar, get_args
 import msgspec
 
 from ruvera.election.manifest import MAX_OPTION_COUNT, MAX_ROLL_SIZE
+from ruvera.election.question import Answers
 from ruvera.errors import InputError
 from ruvera.text.csv_input import check_csv_file, find_header, read_bounded_lines
 
@@ -21,11 +22,14 @@ MIN_SLOW_RTT_MS = 1000
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_DURATION_S)]
 Behavior = Literal["honest", "invalid_ballot", "bad_shares", "bad_partial_sum"]
 Action = Literal["kill", "pause", "partition", "wipe", "rollback"]
+# An option index, or the answers to several questions or choices, such as "0|2|1+4+9".
+TraceChoice = Annotated[int, msgspec.Meta(ge=0, lt=MAX_OPTION_COUNT)] | str
 RowT = TypeVar("RowT", bound=msgspec.Struct)
 
 _KEYWORDS = {"behavior": get_args(Behavior), "action": get_args(Action)}
 _TEXT_COLUMNS = ("target", "host")
 _OPTIONAL_COLUMNS = ("reading_s",)
+_ANSWER_PATTERN = re.compile(r" *([0-9]{1,3} *(\+ *[0-9]{1,3} *)*)?")
 
 
 class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
@@ -34,7 +38,7 @@ class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
     arrival_s: Seconds
     voter_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_ROLL_SIZE)]
     region: Annotated[int, msgspec.Meta(ge=0, lt=REGION_COUNT)]
-    choice: Annotated[int, msgspec.Meta(ge=0, lt=MAX_OPTION_COUNT)]
+    choice: TraceChoice
     rtt_ms: Annotated[float, msgspec.Meta(ge=0, le=600_000)]
     vanish_at: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     return_after_s: Seconds | None = None
@@ -76,6 +80,20 @@ class Shard:
 
 
 WHOLE_TRACE = Shard(0, 1)
+
+
+def parse_choice(choice: TraceChoice) -> Answers:
+    """Return the option indexes of each answer in `choice`."""
+    return tuple(
+        tuple(map(int, answer.split("+"))) if answer.strip() else ()
+        for answer in str(choice).split("|")
+    )
+
+
+def format_choice(answers: Answers) -> TraceChoice:
+    """Invert `parse_choice`."""
+    text = "|".join("+".join(map(str, answer)) for answer in answers)
+    return int(text) if text.isdigit() else text
 
 
 def parse_shard(text: str) -> Shard:
@@ -150,7 +168,7 @@ def _parse_rows(
             values = {
                 name: _parse_cell(name, cell)
                 for name, index in column_indexes.items()
-                if (cell := cells[index].strip())
+                if (cell := cells[index].strip()) or name == "choice"
             }
             yield row_index, msgspec.convert(values, row_type, strict=False)
     except (csv.Error, msgspec.ValidationError) as error:
@@ -164,7 +182,16 @@ def _parse_cell(column: str, cell: str) -> str | float:
         if cell.lower() not in keywords:
             raise csv.Error(f"{column} is {cell[:40]!r}, expected one of {', '.join(keywords)}")
         return cell.lower()
+    if (
+        column == "choice"
+        and not cell.isdigit()
+        and all(map(_ANSWER_PATTERN.fullmatch, cell.split("|")))
+    ):
+        return cell
     try:
         return float(cell)
     except ValueError:
-        raise csv.Error(f"{column} is {cell[:40]!r}, expected a number such as 1200.5") from None
+        example = (
+            "option indexes such as 0|2|1+4+9" if column == "choice" else "a number such as 1200.5"
+        )
+        raise csv.Error(f"{column} is {cell[:40]!r}, expected {example}") from None
