@@ -67,6 +67,22 @@ def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
     assert "already exists" in run_command(CREATE_COMMAND, 1).stderr
 
 
+def test_summary_shows_what_was_understood_of_each_question(run_command):
+    output = run_command(CREATE_COMMAND.replace("election.toml", "annual-meeting.toml")).stdout
+    expected_lines = [
+        "Question 1 [sv]: Fastställs bokslutet?",
+        "  Read the annual report <https://example.org/report.pdf> before you vote.",
+        "  Majority: 'For' needs more than 2/3 of the votes; blank answers count only as turnout",
+        "  Quorum: 6 ballots of 12 members (50.0%)",
+        "  - None of the above (a vote that elects nobody)",
+        "  Answer: 1 to 3 options, or only 'Blank vote'",
+        "  Order: the candidates are shuffled for each member",
+        "Ballot size: 13 of 128 slots",
+    ]
+    assert [line for line in expected_lines if line not in output.splitlines()] == []
+    assert len(load_manifest(Path("election")).questions) == 4
+
+
 def test_motion_option_follows_its_label(run_command):
     edit_file("election.toml", '["Yes", "No"]', '["Blank vote", "No", "Yes"]')
     run_command(CREATE_COMMAND)

@@ -1,6 +1,7 @@
 """`ruvera vote`, `receipt`, `status` and `result`, as a user runs them."""
 
 import asyncio
+import fcntl
 import json
 import os
 import signal
@@ -25,6 +26,7 @@ from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
+from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Counted
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import (
@@ -275,7 +277,7 @@ def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, 
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
-def test_choice_that_is_not_stored_is_not_to_be_resumed(
+def test_cast_that_cannot_store_its_choice_names_the_cause(
     ledger, tmp_path, monkeypatch, is_interrupted
 ):
     def fail_write(_store, state):
@@ -297,45 +299,36 @@ def test_choice_that_is_not_stored_is_not_to_be_resumed(
     finally:
         has_ended.set()
         signal.signal(signal.SIGUSR1, previous_handler)
-    assert result.exit_code == 1 and "again without --resume" in result.stderr
+    assert result.exit_code == 1
     assert ("interrupted" if is_interrupted else "No space") in result.stderr
-    assert "continue with" not in result.stderr
     assert is_interrupted or "unknown whether a ballot with this code counts" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: no write records --choice")
-def test_choice_option_replaces_the_stored_choice_on_a_full_disk(ledger, tmp_path, monkeypatch):
-    voter, code = LocalVoter(ledger, 0), format_code(ledger.election.credentials[0])
-    voter.cast_ballot(0)
-    with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
-        store.save(voter.state)
-    monkeypatch.setattr(type(store), "save", Mock(side_effect=OSError("No space left on device")))
-    run_command(tmp_path, "vote", "--code", code, "--choice", ledger.manifest.options[1])
-    assert store.load() != voter.state
-
-
-def test_resume_sends_no_choice_that_the_member_replaced_at_the_prompt(
-    ledger, tmp_path, monkeypatch
+@pytest.mark.parametrize("is_prompted", [False, True])
+def test_resume_sends_no_choice_that_a_full_disk_failed_to_replace(
+    ledger, tmp_path, monkeypatch, is_prompted
 ):
-    def fail_write(_store, state):
-        raise OSError("No space left on device")
+    def record_cast(device, choice):
+        choices.append(choice)
+        return cast_ballot(device, choice)
 
-    def prompt_choice(_manifest):
-        patch.setattr("ruvera.client.state_store.FileStateStore.save", fail_write)
-        return 1
+    def run_vote(*options, label=None):
+        options += ("--choice", label) if label and not is_prompted else ()
+        return run_command(tmp_path, "vote", "--code", code, *options, stdin=label and f"{label}\n")
 
-    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 30)
     voter, code = LocalVoter(ledger, 0), format_code(ledger.election.credentials[0])
     voter.cast_ballot(0)
     with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
         store.save(voter.state)
-    monkeypatch.setattr("ruvera.cli.vote._prompt_choice", prompt_choice)
     with monkeypatch.context() as patch:
-        output = run_command(tmp_path, "vote", "--code", code).stderr
-    assert "interrupted vote is erased" in output and "No space" in output
-    assert (
-        "no unfinished ballot" in run_command(tmp_path, "vote", "--code", code, "--resume").stderr
-    )
+        patch.setattr(FileStateStore, "save", Mock(side_effect=OSError("No space left on device")))
+        assert "No space" in run_vote(label="Option 1").stderr
+    choices, cast_ballot = [], Device.cast
+    monkeypatch.setattr(Device, "cast", record_cast)
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.1)
+    unconfirmed = run_vote("--resume")
+    assert unconfirmed.exit_code == 1 and "Choose again" in unconfirmed.stderr and not choices
+    assert run_vote("--resume", label="Option 1").exit_code == 3 and choices == [((1,),)]
 
 
 async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monkeypatch):
@@ -353,7 +346,7 @@ async def test_library_cast_ends_while_a_write_of_its_state_stalls(ledger, monke
     assert state is None
 
 
-@pytest.mark.parametrize("failing_outputs", ["file", "stdout", "stderr", "stdout stderr"])
+@pytest.mark.parametrize("failing_outputs", ["file", "stdout", "stderr", "stdout stderr", "pipe"])
 def test_failed_output_does_not_hide_a_saved_ballot(ledger, tmp_path, failing_outputs):
     script = f"""
 from pathlib import Path
@@ -376,11 +369,18 @@ main.main()
     (tmp_path / "receipt.json").write_bytes(content)
     options = ["--election", tmp_path, "--state", tmp_path, "--output", path, "--json"]
     options += ["--code", format_code(ledger.election.credentials[0]), "--choice", "option 1"]
-    with Path("/dev/full").open("wb") as full_device:
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    with (
+        Path("/dev/full").open("wb") as full_device,
+        os.fdopen(reader),
+        os.fdopen(writer, "w") as full_pipe,
+    ):
         streams = {
             name: full_device if name in failing_outputs else subprocess.PIPE
             for name in ("stdout", "stderr")
         }
+        streams |= {"stderr": full_pipe} if failing_outputs == "pipe" else {}
         command, root = [sys.executable, "-c", script, "vote", *options], Path(__file__).parents[2]
         result = subprocess.run(command, cwd=root, timeout=60, check=False, text=True, **streams)
     assert result.returncode == 0
@@ -401,7 +401,7 @@ def test_prompt_says_that_a_dealt_ballot_may_still_count(ledger, tmp_path):
     code = format_code(ledger.election.credentials[10])
     for _ in range(2):
         output = run_command(tmp_path, "vote", "--code", code, stdin="").stderr
-        assert "may still be counted" in output and "erased" not in output
+        assert "may still be counted" in output
 
 
 @pytest.mark.parametrize("method", ["__init__", "load"])

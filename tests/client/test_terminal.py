@@ -65,16 +65,18 @@ async def test_documented_commands_work_on_a_terminal(tmp_path):
         await cluster.wait_until_open()
         choice = cluster.manifest.options[1] + "\n"
         aborted, interrupted = await asyncio.gather(
-            run_python(vote, type_code(0) | {"your choice": CONTROL_C}),
-            run_python(vote, type_code(1) | {"your choice": choice, "other voters": CONTROL_C}),
+            run_python(vote, type_code(0) | {"Type your choice": CONTROL_C}),
+            run_python(
+                vote, type_code(1) | {"Type your choice": choice, "other voters": CONTROL_C}
+            ),
         )
         assert aborted[0] == 1 and "Aborted" in aborted[1]
         assert interrupted[0] == 1 and "--resume" in interrupted[1]
 
         # Exactly ten voters, so that no cluster forms without the slowest.
         outcomes = await asyncio.gather(
-            run_python(vote, type_code(0) | {"your choice": choice}),
-            run_python([*vote[:5], "--resume"], type_code(1)),
+            run_python(vote, type_code(0) | {"Type your choice": choice}),
+            run_python([*vote[:5], "--resume"], type_code(1) | {"Type your choice": choice}),
             run_python(["-c", example], type_code(2) | {"Choice": choice}),
             *map(cast_with_library, range(11, 18)),
         )

@@ -3,13 +3,14 @@
 import asyncio
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, redirect_stderr, suppress
 from io import StringIO
 from pathlib import Path
-from threading import Event, Thread
+from threading import Thread
 
 import click
 
+from ruvera.cli.answers import complete_answers, find_label, parse_answers
 from ruvera.cli.client_support import (
     code_option,
     json_option,
@@ -20,6 +21,7 @@ from ruvera.cli.client_support import (
     state_option,
 )
 from ruvera.cli.ledger_source import open_ledger_source
+from ruvera.cli.lossy_stderr import make_stderr_lossy
 from ruvera.cli.receipt import (
     check_receipt_is_counted,
     output_option,
@@ -33,7 +35,6 @@ from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import Credential, parse_code
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
-from ruvera.election.question import normalize_label
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.protocol.device import Stage
@@ -47,9 +48,9 @@ EXIT_CODES = {
     Outcome.CLOSED: 1,
     Outcome.VOTE_AGAIN: 3,
 }
-_ERASED_CHOICE_NOTICE = (
-    "The choice of your interrupted vote is erased, so choose again. If that ballot was already "
-    "counted, it stands, and you will get its receipt."
+_RESUME_NOTICE = (
+    "Choose again, to confirm the choice of your interrupted vote; another choice replaces it. If "
+    "that ballot was already counted, it stands, and you will get its receipt."
 )
 _DEALT_BALLOT_NOTICE = (
     "Your earlier ballot is already with its cluster. It is counted, or may still be counted, and "
@@ -66,8 +67,22 @@ _STAGE_DESCRIPTIONS = {
 @click.command()
 @manifest_option
 @code_option
-@click.option("--choice", help="Text of the option, in any case. Omit it to get a prompt.")
-@click.option("--resume", is_flag=True, help="Continue an interrupted vote with its stored choice.")
+@click.option(
+    "--choice",
+    "choice_texts",
+    multiple=True,
+    help="Text of an option of the only question, in any case. Omit it to get a prompt.",
+)
+@click.option(
+    "--answer",
+    "answer_texts",
+    metavar="NUMBER=TEXT",
+    multiple=True,
+    help="An option of question NUMBER, which counts from 1. Repeat it for each selection. "
+    "NUMBER= selects nothing. A question without --answer gets a prompt.",
+)
+@click.option("--language", default="", help="Language of the questions and options, such as sv.")
+@click.option("--resume", is_flag=True, help="Continue an interrupted vote; confirm its choice.")
 @click.option("--region", help="Name of the nearest region, whose servers are tried first.")
 @state_option
 @output_option
@@ -75,7 +90,9 @@ _STAGE_DESCRIPTIONS = {
 def cast_vote(
     manifest: Manifest,
     code: str | None,
-    choice: str | None,
+    choice_texts: tuple[str, ...],
+    answer_texts: tuple[str, ...],
+    language: str,
     resume: bool,
     region: str | None,
     state_directory: Path,
@@ -86,40 +103,32 @@ def cast_vote(
 
     Exits with 0 if there is a receipt, 3 if you must vote again, and 1 after a refusal or error.
     """
-    if resume and choice is not None:
-        raise click.UsageError("--resume and --choice are mutually exclusive")
-    region_index = None if region is None else _find_label(manifest.region_names, region, "region")
-    credential = parse_code(prompt_code() if code is None else code)
-    option_index = None if choice is None else _find_label(manifest.options, choice, "choice")
-    progress_reported = Event()
-
-    def report_progress(progress: CastProgress) -> None:
-        progress_reported.set()
-        _print_progress(progress)
-
+    prompt_stream = sys.stderr
+    make_stderr_lossy()
+    region_index = None if region is None else find_label(manifest.region_names, region, "region")
+    given_answers = parse_answers(manifest.questions, language, choice_texts, answer_texts)
+    with redirect_stderr(prompt_stream):
+        credential = parse_code(prompt_code() if code is None else code)
     with open_file_store(state_directory, manifest, credential.voter_index) as store:
         try:
             client = VoterClient(
-                manifest, None, credential, store, region=region_index, on_progress=report_progress
+                manifest, None, credential, store, region=region_index, on_progress=_print_progress
             )
         except RuveraError as error:
             raise InputError(f"{store.path}: {error}") from error
         with _start_event_loop(client) as loop:
-            if option_index is None and not resume:
-                # If the new choice cannot be stored, --resume must not send the earlier one.
-                is_erased = asyncio.run_coroutine_threadsafe(client.discard_choice(), loop).result()
-                if client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
-                    print_line(_DEALT_BALLOT_NOTICE, err=True)
-                elif is_erased:
-                    print_line(_ERASED_CHOICE_NOTICE, err=True)
-                asyncio.run_coroutine_threadsafe(client.open(), loop)
-                option_index = _prompt_choice(manifest)
+            answers = None
+            # A stored choice may be one that a failed write did not replace, so none is cast as is.
+            if given_answers or not resume or client.device.has_stored_choice:
+                if len(given_answers) < len(manifest.questions):
+                    _announce_earlier_ballot(client)
+                    asyncio.run_coroutine_threadsafe(client.open(), loop)
+                with redirect_stderr(prompt_stream):
+                    answers = complete_answers(manifest.questions, language, given_answers)
             try:
-                result = asyncio.run_coroutine_threadsafe(client.cast(option_index), loop).result()
+                result = asyncio.run_coroutine_threadsafe(client.cast(answers), loop).result()
             except (KeyboardInterrupt, RuveraError) as error:
-                # The client reports no progress until the cast's choice is durable.
-                is_choice_stored = resume or progress_reported.is_set()
-                raise _report_failure(error, is_choice_stored) from None
+                raise _explain_failure(error) from None
     is_unconfirmed = resume and result.reason == "unconfirmed_receipt"
     receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
     if is_unconfirmed and receipt is not None and client.device.is_receipt_omitted:
@@ -130,7 +139,7 @@ def cast_vote(
         _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
     except OSError as error:
         sys.stdout = StringIO()  # A failed flush at the exit would replace the exit status.
-        _print_notice(f"The output failed: {error}. {result.message}")
+        print_line(f"The output failed: {error}. {result.message}", err=True)
     if receipt is not None and output_path is not None:
         _try_save_receipt(receipt, output_path)
     raise click.exceptions.Exit(EXIT_CODES[result.outcome])
@@ -141,29 +150,22 @@ def _try_save_receipt(receipt: Receipt, output_path: Path) -> None:
     try:
         save_receipt(receipt, output_path)
     except OSError as error:
-        _print_notice(
-            f"Cannot write {output_path}: {error}. This does not affect the ballot, and "
-            "`ruvera receipt --output FILE` fetches its receipt."
-        )
-
-
-def _print_notice(text: str) -> None:
-    """Print `text` on stderr, whose failure must neither end a cast nor change its exit status."""
-    try:
-        print_line(text, err=True)
-    except OSError:
-        sys.stderr = StringIO()
-
-
-def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bool) -> RuveraError:
-    """Say how to continue a cast that `error` has ended, and return the error to raise."""
-    if not is_choice_stored:
-        # A second Ctrl-C, while the client closes, would replace the returned error.
         print_line(
-            "This choice may not be stored. Run `ruvera vote` again without "
-            "--resume, which could send an earlier choice.",
+            f"Cannot write {output_path}: {error}. This does not affect the ballot, and "
+            "`ruvera receipt --output FILE` fetches its receipt.",
             err=True,
         )
+
+
+def _announce_earlier_ballot(client: VoterClient) -> None:
+    if client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
+        print_line(_DEALT_BALLOT_NOTICE, err=True)
+    elif client.device.has_stored_choice:
+        print_line(_RESUME_NOTICE, err=True)
+
+
+def _explain_failure(error: KeyboardInterrupt | RuveraError) -> RuveraError:
+    """Return the error that says how to continue a cast that `error` has ended."""
     if isinstance(error, InputError):
         return error
     if isinstance(error, RuveraError):
@@ -171,8 +173,7 @@ def _report_failure(error: KeyboardInterrupt | RuveraError, is_choice_stored: bo
             f"{error}. It is unknown whether a ballot with this code counts; remove the cause and "
             "run `ruvera vote` again, which shows its receipt if so"
         )
-    remedy = "; continue with `ruvera vote --resume`" if is_choice_stored else ""
-    return RuveraError(f"interrupted before a receipt arrived{remedy}")
+    return RuveraError("interrupted before a receipt arrived; continue with `ruvera vote --resume`")
 
 
 def _check_stored_receipt(
@@ -186,13 +187,6 @@ def _check_stored_receipt(
     except VerificationError:
         return build_result("dropped_receipt")
     return build_result("already_voted", receipt)
-
-
-def _find_label(labels: tuple[str, ...], text: str, description: str) -> int:
-    for index, label in enumerate(labels):
-        if normalize_label(label) == normalize_label(text):
-            return index
-    raise InputError(f"{description} is {text!r}, expected one of {', '.join(map(repr, labels))}")
 
 
 @contextmanager
@@ -220,14 +214,6 @@ async def _stop_client(client: VoterClient) -> None:
     await client.close()
 
 
-def _prompt_choice(manifest: Manifest) -> int:
-    # Numbers are not accepted: a voter who counted from 0 instead of 1 would cast a wrong ballot.
-    print_line(manifest.questions[0].text, err=True)
-    for option in manifest.options:
-        print_line(f"  {option}", err=True)
-    return _find_label(manifest.options, click.prompt("Type your choice", err=True), "choice")
-
-
 def _print_progress(progress: CastProgress) -> None:
     if progress.is_queued:
         activity = "the servers are busy; waiting in the queue"
@@ -235,7 +221,7 @@ def _print_progress(progress: CastProgress) -> None:
         activity = "connecting; this retries for up to 5 minutes"
     else:
         activity = f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
-    _print_notice(f"Not saved yet: {activity}")
+    print_line(f"Not saved yet: {activity}", err=True)
 
 
 def _print_result(

@@ -109,16 +109,6 @@ class VoterClient:
             self._apply_step(self.device.open())
             self._start_task()
 
-    async def discard_choice(self) -> bool:
-        """Durably erase the choice of an interrupted cast, and return whether there was one."""
-        step = self._apply_step(self.device.discard_choice())
-        try:
-            async with asyncio.timeout(CAST_TIMEOUT_S):
-                await self._writer.wait_until_durable()
-        except TimeoutError as error:
-            raise RuveraError("cannot save the device state: the write does not finish") from error
-        return step.state is not None
-
     async def wait_for_status(self) -> BallotStatus:
         """Call `open`, and return whether the voter can cast. This waits through an outage."""
         await self.open()

@@ -212,12 +212,10 @@ class Device:
             self._state.began_at_s = self.wall_clock()
         return Step(encode(self._state))
 
-    def discard_choice(self) -> Step:
-        """Erase the stored choice, if any, so that no later resumption can cast it."""
-        if not self._state.encrypted_choice:
-            return Step()
-        self._state.erase_cast()
-        return Step(encode(self._state))
+    @property
+    def has_stored_choice(self) -> bool:
+        """Whether an interrupted cast has left a choice, which `cast(None)` would send."""
+        return bool(self._state.encrypted_choice)
 
     def cast(self, choice: Choice | None) -> Step:
         """Start a cast for `choice`, or resume the stored one if it is None.

@@ -137,7 +137,7 @@ def check_probes(probes: Iterable[Probe], close_s: float) -> Iterator[Violation]
 
 
 def check_agreement(results: Sequence[ServerResult], ballot_count: int) -> Iterator[Violation]:
-    """Check that all servers report the same counts, and that flat ones add up to `ballot_count`."""
+    """Check that all servers report equal counts, and that flat ones add up to `ballot_count`."""
     first_counts = next((result.counts for result in results if result.counts is not None), None)
     if not results:
         yield Violation("P6", "no server's result was recorded")
