@@ -14,7 +14,7 @@ from ruvera.audit.verify import verify_record
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.election.manifest import encode_manifest
-from ruvera.election.result import Tally, build_result
+from ruvera.election.result import build_result
 from ruvera.errors import InputError
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import create_test_election
@@ -52,8 +52,7 @@ class MockApi:
             self.bodies[f"/v1/evidence/{subtotal.cluster_id.hex()}"] = evidence
         ledger.close_election()
         ledger.decrypt_total()
-        tally = Tally(ledger.state.ballot_count, (ledger.state.counts,))
-        result = build_result(self.manifest, tally, self.manifest.roll_size)
+        result = build_result(self.manifest, ledger.state.tally, self.manifest.roll_size)
         self.bodies["/v1/result"] = msgspec.json.encode(result)
         self.bodies["/v1/checkpoint"] = msgspec.json.encode(ledger.create_checkpoint())
 

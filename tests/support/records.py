@@ -19,7 +19,6 @@ from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal, SubtotalCommitted
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import RecordChunk, generate_archive, generate_record
-from ruvera.election.result import Tally
 from ruvera.election.roll import Roll
 from ruvera.protocol import digests, evidence
 from ruvera.protocol.frames import JoinHeader
@@ -110,8 +109,7 @@ class RecordWriter:
         ledger = self.ledger
         checkpoint = ledger.create_checkpoint()
         roll = ledger.election.roll
-        tally = ledger.state.counts and Tally(ledger.state.ballot_count, (ledger.state.counts,))
-        return generate_record(ledger.manifest, roll, checkpoint, tally, self)
+        return generate_record(ledger.manifest, roll, checkpoint, ledger.state.tally, self)
 
 
 def _create_member(

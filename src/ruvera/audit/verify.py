@@ -22,7 +22,7 @@ from ruvera.election.manifest import MANIFEST_FILE, Manifest
 from ruvera.election.outcome import QuestionResult
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
-from ruvera.election.result import ElectionResult, Tally, build_result
+from ruvera.election.result import ElectionResult, build_result
 from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.ledger.state import ElectionState
@@ -161,11 +161,9 @@ def replay_ledger(
 
 def build_ledger_result(state: ElectionState) -> ElectionResult | None:
     """Return the result that `state` has decrypted, if any."""
-    if state.counts is None:
+    if state.tally is None:
         return None
-    return build_result(
-        state.manifest, Tally(state.ballot_count, (state.counts,)), state.amendments.member_count
-    )
+    return build_result(state.manifest, state.tally, state.amendments.member_count)
 
 
 def verify_fingerprint(manifest: Manifest, expected_digest: bytes | None) -> None:
@@ -258,7 +256,7 @@ def _verify_receipt_is_counted(state: ElectionState, tree: MerkleTree, receipt: 
         verify_inclusion(leaf_hash, index, size, proof, tree.get_root(size))
     except (IndexError, VerificationError) as error:
         cause = "servers signed two different ledgers"
-        if state.counts is None and index >= size:
+        if state.tally is None and index >= size:
             cause = "the record ends before it, so export it again"
         if state.recoveries:
             cause = f"a recorded recovery may have dropped it; otherwise {cause}"

@@ -41,6 +41,7 @@ from ruvera.election.entries import (
     convert_to_ms,
 )
 from ruvera.election.manifest import Manifest
+from ruvera.election.result import Tally, build_tally
 from ruvera.errors import VerificationError
 from ruvera.ledger.failed_reservations import FailedReservations
 from ruvera.ledger.incidents import IncidentCounts
@@ -193,8 +194,13 @@ class ElectionState:
         self.closed_index: int | None = None
         self.closing_entry: ElectionClosed | None = None
         self.decryption_shares: dict[int, bytes] = {}
-        self.counts: tuple[int, ...] | None = None
+        self.tally: Tally | None = None
         self.decryption_error: str | None = None
+
+    @property
+    def counts(self) -> tuple[int, ...] | None:
+        """The count of every option in ballot order, or None until the total is decrypted."""
+        return None if self.tally is None else sum(self.tally.counts, ())
 
     @property
     def leader(self) -> int:
@@ -526,15 +532,12 @@ class ElectionState:
         self._voters.end_cluster(cluster.number, freed_voters, self.size)
 
     def _decrypt_total(self) -> None:
-        """Set `counts`, or `decryption_error` if a forged subtotal made the sum impossible."""
+        """Set `tally`, or `decryption_error` if a forged subtotal made the sum impossible."""
         total = self.encrypted_total.get_ciphertexts()
         try:
             values = combine_decryption_shares(total, self.decryption_shares, self.ballot_count)
+            self.tally = build_tally(self.manifest, values, self.ballot_count)
         except VerificationError as error:
             self.decryption_error = str(error)
             return
-        if sum(values) > self.ballot_count:
-            self.decryption_error = f"decrypted counts exceed the {self.ballot_count} ballots"
-            return
-        self.counts = (self.ballot_count - sum(values), *values)
         self.phase = Phase.DECRYPTED

@@ -248,14 +248,14 @@ class _Handlers:
         return checkpoint
 
     async def _fetch_tally(self) -> Tally:
-        state = self._reader.get_ready_state()
+        tally = self._reader.get_ready_state().tally
         # No unknown commit can bring the closing time forward.
-        if state.counts is None and self._node.clock.get_time_until_close_s() <= 0:
-            state = await self._reader.fetch_state()
-        if state.counts is None:
+        if tally is None and self._node.clock.get_time_until_close_s() <= 0:
+            tally = (await self._reader.fetch_state()).tally
+        if tally is None:
             message = "there is no result until the election is closed and its total is decrypted"
             raise self._reader.build_error(409, "not_available", message)
-        return Tally(state.ballot_count, (state.counts,))
+        return tally
 
     async def _wait_until_voter_is_current(self, voter_index: int) -> None:
         """Only a recovery changes the key or the receipt of a counted voter."""
