@@ -79,12 +79,12 @@ def test_reloaded_page_deals_only_for_the_join_that_replaced_its_first(create_ty
     assert cluster.subtotal.voter_indexes == tuple(range(12))
 
 
-def test_certificate_without_permits_only_repeats_a_release(cluster, voters):
+def test_certificate_without_permits_is_refused_even_after_a_release(cluster, voters):
     cluster.certify_set(range(1, 13))
     certificate = replace(cluster.certificate, permits=b"")
     release = voters[0].deliver_frame(cluster.certificate)
-    assert voters[0].deliver_frame(certificate).ciphertexts == release.ciphertexts
-    assert_refused(voters[1:], certificate, "signature")
+    assert voters[0].deliver_frame(cluster.certificate) == release
+    assert_refused(voters, certificate, "signature")
 
 
 def test_retry_with_one_member_removed_is_refused(cluster, voters):
