@@ -5,10 +5,7 @@ import time
 from contextlib import AsyncExitStack
 from random import Random
 
-from click.testing import CliRunner
-
 from ruvera.audit.export import export_record
-from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
@@ -23,7 +20,7 @@ class LargeRosterCluster(LocalCluster):
     server_module = "tests.end_to_end.large_roster_server"
 
 
-async def test_fifty_members_with_128_slots_get_receipts_and_verifiable_evidence(
+async def test_fifty_members_with_128_slots_get_receipts_and_exportable_evidence(
     tmp_path, monkeypatch
 ):
     # All devices share this process, so each prepares for this roster and states a long delay.
@@ -48,6 +45,6 @@ async def test_fifty_members_with_128_slots_get_receipts_and_verifiable_evidence
         results = await asyncio.gather(
             *(client.cast(generate_answers(LARGEST, rng)) for client in clients)
         )
-        await export_record(manifest, tmp_path / "record", include_result=False)
+        lost_subtotals = await export_record(manifest, tmp_path / "record", include_result=False)
     ballot_counts = {verify_receipt(manifest, result.receipt).ballot_count for result in results}
-    assert ballot_counts == {MAX_CLUSTER_SIZE}
+    assert (ballot_counts, lost_subtotals) == ({MAX_CLUSTER_SIZE}, [])

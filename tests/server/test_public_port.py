@@ -462,7 +462,9 @@ async def test_handshake_of_the_python_device_is_not_deferred(deployment, sessio
 def small_pools(monkeypatch):
     monkeypatch.setattr(public_port, "MAX_LARGE_DEVICE_COUNT", 2)
     # Only a ballot with many slots allows frames that make a connection large.
-    monkeypatch.setattr("ruvera.node.gateway.gateway.compute_max_device_frame_bytes", lambda _: 2**16)
+    monkeypatch.setattr(
+        "ruvera.node.gateway.gateway.compute_max_device_frame_bytes", lambda _: 2**16
+    )
     for name in ("MAX_HANDSHAKE_COUNT", "MAX_UNROUTED_COUNT", "MAX_READER_COUNT"):
         monkeypatch.setattr(public_port, name, 3)
 

@@ -14,7 +14,7 @@ from ruvera.node.coordinator.messages import AttachMember, ForwardReply, Forward
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
-from ruvera.node.lobby.messages import StartCluster
+from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S
@@ -242,3 +242,9 @@ def test_roster_of_a_coordinator_that_is_suspended_before_its_opening_is_adopted
     election.add_devices(20, rtt_ms=50)
     election.wait_until(lambda: suspended_servers, 15, "roster")
     election.wait_until(lambda: list_entries(election, ClusterAborted), 3, "dissolve")
+
+
+def test_deal_timeout_allows_for_the_upload_of_a_large_deal(election):
+    ticket = Ticket(election.create_hello(0).join, bytes(32), 0, 100, 0)
+    timeouts_s = [compute_deal_timeout_s(ticket, deal_bytes=size) for size in (0, 4000, 139_000)]
+    assert timeouts_s == pytest.approx([0.55, 0.55, 1.55])

@@ -22,6 +22,7 @@ from ruvera.node.timing import (
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
 from ruvera.protocol.roster import build_roster
+from ruvera.protocol.sizes import compute_share_size
 from ruvera.serialization import encode
 
 # Both cover one TCP retransmission on a fast link. The shorter one applies while a member who is
@@ -29,14 +30,20 @@ from ruvera.serialization import encode
 BASE_DEAL_TIMEOUT_S = 0.4
 SHORT_BASE_DEAL_TIMEOUT_S = 0.25
 RESPONSE_TIME_FACTOR = 1.5
+# A round trip carries TCP's initial window. A phone may send the rest of a deal at 1 Mbit/s.
+INITIAL_WINDOW_BYTES = 14_000
+UPLINK_BYTES_PER_S = 125_000
 
 
-def compute_deal_timeout_s(ticket: Ticket, is_retry_quick: bool = False) -> float:
+def compute_deal_timeout_s(
+    ticket: Ticket, is_retry_quick: bool = False, deal_bytes: int = 0
+) -> float:
     """Return how long after the roster a cluster waits for the deal of `ticket`.
 
     Each member has its own timeout, so a dropout delays a cluster little more than its deal would.
     """
     base_s = SHORT_BASE_DEAL_TIMEOUT_S if is_retry_quick else BASE_DEAL_TIMEOUT_S
+    base_s += max(0, deal_bytes - INITIAL_WINDOW_BYTES) / UPLINK_BYTES_PER_S
     timeout_s = base_s + RESPONSE_TIME_FACTOR * ticket.response_time_ms / 1000
     return min(timeout_s * (1 + ticket.join.header.attempt**2), DEVICE_TIMEOUT_S)
 
@@ -173,10 +180,11 @@ class CollectingDeals(RoundStage):
 
     def _is_deal_expected(self, age_s: float) -> bool:
         context, tickets = self.round.context, self._pending_tickets.values()
+        deal_bytes = self._deals.cluster.size * compute_share_size(context.manifest)
         # A slow threshold of deals means that the servers or the network are slow for all.
         timeout_s = max(
             2 * self._threshold_age_s,
-            *(compute_deal_timeout_s(ticket, self._is_retry_quick) for ticket in tickets),
+            *(compute_deal_timeout_s(item, self._is_retry_quick, deal_bytes) for item in tickets),
         )
         if not self._is_last:
             if age_s < timeout_s < self._timer_age_s:
