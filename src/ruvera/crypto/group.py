@@ -227,10 +227,10 @@ class Generator:
         """Extend the table, which is complete with SCALAR_SIZE rows."""
         rows = self.rows
         row = ffi.new("secp256k1_pubkey[256]")
-        multiple = step = self.point * 256 ** len(rows)
-        for digit in range(1, 256):
-            row[digit] = multiple._handle[0]
-            multiple += step
+        step = self.point * 256 ** len(rows)
+        row[1] = step._handle[0]
+        for digit in range(2, 256):
+            lib.secp256k1_ec_pubkey_combine(_CONTEXT, row + digit, (row + 1, row + digit - 1), 2)
         # Another thread may have added this row in the meantime.
         if self.rows is rows and len(rows) < SCALAR_SIZE:
             self.rows = [*rows, row]
