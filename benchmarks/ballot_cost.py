@@ -28,19 +28,13 @@ from ruvera.serialization import encode
 from tests.support.clusters import attach_permits, create_receipt, create_welcome
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
-from tests.support.questions import LARGEST, REFERENCE, YES_NO, build_question, generate_answers
+from tests.support.questions import BALLOTS, generate_answers
 from tests.support.records import commit_subtotal
 
 T = TypeVar("T")
 
 # The first clusters build the window tables, and are not reported.
 WARM_UP_BALLOT_COUNT = 300
-BALLOTS = {
-    "yes-no": YES_NO,
-    "eight-options": (build_question(8),),
-    "reference": REFERENCE,
-    "largest": LARGEST,
-}
 
 
 def create_ledger(

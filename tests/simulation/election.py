@@ -15,6 +15,7 @@ from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
+from ruvera.election.question import Question
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.state import ElectionState
 from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S, TimeRange
@@ -25,7 +26,7 @@ from ruvera.protocol.outcome import CastResult, Outcome
 from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
-from ruvera.simulator.workload import TraceRow
+from ruvera.simulator.workload import TraceChoice, TraceRow, format_choice, parse_choice
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.ledger_monitor import LedgerMonitor
@@ -35,6 +36,7 @@ from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, Host, World
 from tests.support.closing import MemoryClosingStore
 from tests.support.elections import TestElection, create_test_election
+from tests.support.questions import generate_answers
 
 ROLL_SIZE = 1024
 VOTING_PERIOD_S = 86_400
@@ -70,7 +72,11 @@ class SimulatedDevice:
 
 @cache
 def _create_configuration(
-    server_count: int, option_count: int, grace_s: float, fault_limit: int | None
+    server_count: int,
+    option_count: int,
+    grace_s: float,
+    fault_limit: int | None,
+    questions: tuple[Question, ...],
 ) -> TestElection:
     return create_test_election(
         server_count,
@@ -80,6 +86,7 @@ def _create_configuration(
         closes_at_s=START_WALL_TIME_S + VOTING_PERIOD_S,
         grace_s=grace_s,
         fault_limit=fault_limit,
+        questions=questions,
     )
 
 
@@ -106,6 +113,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     """Starts initialized servers. The monitors check every event until the context exits."""
 
     malicious_servers: frozenset[int] = frozenset()
+    # If there are any, they replace the one question with `option_count` options.
+    questions: tuple[Question, ...] = ()
 
     def __init__(
         self,
@@ -115,7 +124,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         grace_s: float = DEFAULT_GRACE_S,
         fault_limit: int | None = None,
     ) -> None:
-        self.configuration = _create_configuration(server_count, option_count, grace_s, fault_limit)
+        self.configuration = _create_configuration(
+            server_count, option_count, grace_s, fault_limit, self.questions
+        )
         self.manifest = self.configuration.manifest
         self.rng = Random(f"election/{seed}")
         self.world = World(
@@ -223,7 +234,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 "arrival_s": self.world.now_s + self.rng.uniform(0, spread_s) + (reading_s or 0),
                 "voter_index": next(self._unused_voters),
                 "region": self.rng.randrange(len(self.manifest.region_names)),
-                "choice": self.rng.randrange(len(self.manifest.options)),
+                "choice": self._generate_choice(),
                 "rtt_ms": min(600.0, 70 * self.rng.lognormvariate(0, 0.8)),
             }
             row = TraceRow(**(defaults | columns), reading_s=reading_s)
@@ -231,6 +242,11 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             self._start_cast(devices[-1])
         self.devices += devices
         return devices
+
+    def _generate_choice(self) -> TraceChoice:
+        if self.questions:
+            return format_choice(generate_answers(self.questions, self.rng))
+        return self.rng.randrange(len(self.manifest.options))
 
     def cast_again(self, devices: Iterable[SimulatedDevice]) -> None:
         """Let finished `devices` vote again, with their stored state and the same choice."""
@@ -370,7 +386,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
         link = DeviceLink(row.rtt_ms / 1000, vanish_at, connect_server)
 
-        async def cast_ballot(choice: int | None) -> None:
+        async def cast_ballot(choice: TraceChoice | None) -> None:
             client = VoterClient(
                 self.manifest,
                 self.fetch_election_key() if row.reading_s is None else None,
@@ -387,7 +403,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                     await client.open()
                     await asyncio.sleep(row.arrival_s - world.now_s)
                 start_s = world.now_s
-                device.result = await client.cast(choice)
+                device.result = await client.cast(None if choice is None else parse_choice(choice))
                 device.cast_intervals_s.append((start_s, world.now_s))
                 self.outcomes.record_result(row.voter_index, device.store, device.result)
             except DeviceVanishedError:
@@ -395,7 +411,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             finally:
                 device.commitment_digests = client.device.commitment_digests
 
-        async def return_after(delay_s: float, choice: int | None) -> None:
+        async def return_after(delay_s: float, choice: TraceChoice | None) -> None:
             await asyncio.sleep(delay_s)
             device.result, device.return_s = None, world.now_s
             await cast_ballot(choice)

@@ -28,6 +28,7 @@ from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.tracing import enable_tracing
+from tests.support.questions import BALLOTS
 
 ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
@@ -54,6 +55,7 @@ def run_seed(
     is_traced: bool = False,
     scenario_name: str | None = None,
     is_large_election: bool = False,
+    ballot_name: str | None = None,
 ) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
@@ -64,6 +66,7 @@ def run_seed(
         if has_snapshots
         else nullcontext(),
         patch.object(state, "PROVED_BALLOT_COUNT", 0) if is_large_election else nullcontext(),
+        patch.object(SimulatedElection, "questions", BALLOTS.get(ballot_name, ())),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
     ):
@@ -117,6 +120,7 @@ def main() -> int:
     parser.add_argument(
         "--large-election", action="store_true", help="use the rules after the first 1,000 ballots"
     )
+    parser.add_argument("--ballot", choices=BALLOTS, help="vote on this ballot in every seed")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
@@ -128,6 +132,7 @@ def main() -> int:
         is_traced=options.trace,
         scenario_name=options.scenario,
         is_large_election=options.large_election,
+        ballot_name=options.ballot,
     )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0

@@ -21,6 +21,13 @@ REFERENCE = (*[build_question(3)] * 13, build_question(26, 0, 7))
 BOUNDED = (build_question(7, 2, 4, (6,)), build_question(3, 2, 2), build_question(2, 0, 2))
 # 128 slots with 64 slack bits, which no other ballot exceeds.
 LARGEST = (build_question(4, 0, 3),) * 32
+BALLOTS = {
+    "yes-no": YES_NO,
+    "eight-options": (build_question(8),),
+    "bounded": BOUNDED,
+    "reference": REFERENCE,
+    "largest": LARGEST,
+}
 
 
 def generate_answers(questions: tuple[Question, ...], rng: Random) -> Answers:
