@@ -5,7 +5,17 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.crypto import threshold
-from ruvera.crypto.group import BASE, ORDER, POINT_SIZE, Point, generate_scalar, multiply_base
+from ruvera.crypto.elgamal import Ciphertext
+from ruvera.crypto.group import (
+    BASE,
+    IDENTITY,
+    ORDER,
+    POINT_SIZE,
+    VALUE_GENERATOR,
+    Point,
+    generate_scalar,
+    multiply_base,
+)
 from ruvera.errors import VerificationError
 from tests.support.ciphertexts import seal
 from tests.support.ledgers import corrupt_key_share
@@ -136,3 +146,10 @@ def test_no_secret_reaches_the_variable_time_multiplication(monkeypatch):
     threshold.prove_key_share(CONTEXTS[0], key_share, Random(0))
     create_decryption_shares(ciphertexts, [0])
     assert max(scalars) <= SERVER_COUNT
+
+
+def test_slots_with_different_values_share_one_table():
+    values = [0, 10_000, 1, 9_999, 158, 159, 5_000]
+    ciphertexts = [Ciphertext(IDENTITY, VALUE_GENERATOR * value) for value in values]
+    share = threshold.create_decryption_share(bytes(32), ciphertexts, 7, Random(0))
+    assert threshold.combine_decryption_shares(ciphertexts, {0: share}, 10_000) == values

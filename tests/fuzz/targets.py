@@ -40,6 +40,7 @@ from tests.support.clusters import (
 )
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import build_complete_ledger
+from tests.support.questions import BOUNDED
 from tests.support.records import RecordWriter
 
 
@@ -62,7 +63,7 @@ def fuzz_server_frames(rng: Random) -> Iterator[None]:
             corpus.append((self.state, frame))
             return super().deliver_frame(frame)
 
-    ledger = create_open_ledger(option_count=3)
+    ledger = create_open_ledger(questions=BOUNDED)
     voters = start_voters(ledger, [0], RecordingVoter) + start_voters(ledger, range(1, 11))
     dissolved = ScriptedCluster(voters)
     dissolved.collect_deals()
@@ -193,8 +194,9 @@ def fuzz_entries(rng: Random) -> Iterator[None]:
 
 def fuzz_evidence(rng: Random) -> Iterator[None]:
     """Verify mutated evidence against a subtotal that names the mutated draft."""
-    cluster = create_decrypted_cluster()
-    ledger = cluster.ledger
+    ledger = create_open_ledger(questions=BOUNDED)
+    cluster = ScriptedCluster(start_voters(ledger, range(10)))
+    cluster.assemble_subtotal()
     key, electorate = ledger.state.election_key, ledger.election.electorate
     while True:
         evidence = mutate_input(cluster.evidence, rng)

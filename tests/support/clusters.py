@@ -24,6 +24,7 @@ from ruvera.serialization import encode
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
+from tests.support.questions import generate_answers
 from tests.support.records import commit_subtotal
 
 
@@ -98,11 +99,14 @@ class LocalVoter:
 
 
 def start_voters(ledger: LedgerBuilder, indexes: Iterable[int], create_voter=LocalVoter):
-    """Return voters who have cast. Voter i chooses option i modulo the option count."""
-    voters = []
+    """Return voters who have cast. With one question, voter i chooses i modulo the option count."""
+    voters, questions = [], ledger.manifest.questions
     for index in indexes:
         voters.append(create_voter(ledger, index))
-        voters[-1].cast_ballot(index % len(ledger.manifest.options))
+        choice = index % len(questions[0].options)
+        voters[-1].cast_ballot(
+            generate_answers(questions, Random(index)) if questions[1:] else choice
+        )
     return voters
 
 
