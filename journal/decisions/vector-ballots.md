@@ -87,6 +87,9 @@ Best of 300 calls with full tables, 3.9 ms in all: the two folds of 52 ciphertex
 multiplication. Folding by bit planes would need 3,300 additions and 128 inversions, and so is no faster (estimated). Sending
 announcements instead of challenges would let attesters batch the vector commitments, for at most 30% (estimated); gateways would gain nothing.
 
+Computing the table addresses as one integer instead of 1,792 cffi pointers left the median vector commitment at 0.72 against 0.73 ms,
+and huge pages gained nothing. Both were dropped.
+
 Building a table row in place takes 0.9 ms instead of 1.8 ms. Decrypting 128 slots of up to 10,000,000 ballots takes 0.6 s of
 baby-step giant-step with one table, where a table for each slot would take about 7 s (128 times the measured 53 ms).
 

@@ -8,9 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 
 from ruvera.crypto.group import POINT_SIZE, split_points
-from ruvera.crypto.threshold import combine_decryption_shares
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_max_subtotal_bytes, compute_threshold
-from ruvera.election.result import build_tally
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.protocol import frames, sizes
 from ruvera.protocol.device_state import decode_device_state
@@ -61,10 +59,7 @@ def test_generated_election_agrees_with_a_plain_count(questions, member_count, r
     verify_evidence(ledger.manifest, key, cluster.subtotal, cluster.evidence, cluster.electorate)
     ledger.close_election()
     ledger.decrypt_total()
-    total, shares = ledger.state.encrypted_total.get_ciphertexts(), ledger.state.decryption_shares
-    slot_totals = combine_decryption_shares(total, shares, member_count)
-    tally = build_tally(ledger.manifest, slot_totals, member_count)
-    assert tally.counts == count_answers(questions, ballots)
+    assert ledger.state.tally.counts == count_answers(questions, ballots)
 
 
 @pytest.mark.parametrize("questions", [YES_NO, BOUNDED], ids=["yes_no", "bounded"])
