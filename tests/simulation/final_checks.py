@@ -195,7 +195,11 @@ def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[Ser
         timeout_s,
         "result on every server",
     )
-    return [ServerResult(host.index, list(host.program.context.state.counts)) for host in hosts]
+    results = []
+    for host in hosts:
+        counts = list(map(list, host.program.context.state.tally.counts))
+        results.append(ServerResult(host.index, counts if election.questions else counts[0]))
+    return results
 
 
 def _build_history(row_index: int, device: SimulatedDevice) -> DeviceHistory:

@@ -15,8 +15,8 @@ _CLOSE_MARGIN_S = 2.5
 _JOIN_ROUND_TRIP_COUNT = 4
 # A device's CPU time with about 40% headroom. Spare workers raise the CPU time of every ballot;
 # see journal/device-cpu.md.
-_BALLOT_CPU_S = 0.013
-_SLOT_CPU_S = 0.003
+_BALLOT_CPU_S = 0.0145
+_SLOT_CPU_S = 0.0015
 _RECEIPT_CPU_PER_SERVER_S = 0.00008
 # With too few workers, a backlog forms and devices compete with the servers for cores.
 _SATURATION_SLOWDOWN = 1.75
