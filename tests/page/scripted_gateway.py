@@ -24,7 +24,6 @@ from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.questions import generate_answers
 
-SERVER_COUNT = 200
 ROLL_SIZE = 2_000_000
 VOTER_PAGE_FILES = ("index.html", "icon.svg")
 
@@ -43,9 +42,9 @@ class RemoteVoter(LocalVoter):
         return read_frame()
 
 
-def create_full_size_ledger(ballot_type: str, voter_count: int) -> LedgerBuilder:
+def create_full_size_ledger(ballot_type: str, server_count: int, voter_count: int) -> LedgerBuilder:
     """Pad the roll with random keys, so that Merkle proofs have their production depth."""
-    election = create_test_election(SERVER_COUNT, voter_count, questions=BALLOT_TYPES[ballot_type])
+    election = create_test_election(server_count, voter_count, questions=BALLOT_TYPES[ballot_type])
     keys = [election.roll.get_public_key(index) for index in range(voter_count)]
     rng = Random(0)
     roll = Roll.from_public_keys(
@@ -61,8 +60,10 @@ def create_full_size_ledger(ballot_type: str, voter_count: int) -> LedgerBuilder
     return ledger
 
 
-def run_clusters(ballot_type: str, cluster_size: int, cluster_count: int) -> None:
-    ledger = create_full_size_ledger(ballot_type, cluster_size * cluster_count)
+def run_clusters(
+    ballot_type: str, server_count: int, cluster_size: int, cluster_count: int
+) -> None:
+    ledger = create_full_size_ledger(ballot_type, server_count, cluster_size * cluster_count)
     urls = expand_server_urls(ledger.manifest, "https://{name}.tally.example.org")
     site = build_site(ledger.manifest, urls)
     credentials = ledger.election.credentials[::cluster_size]

@@ -1,5 +1,5 @@
 /**
- * Download size and computation of one ballot, with 200 servers and a roll of 2,000,000.
+ * Download size and computation of one ballot, with a roll of 2,000,000.
  *
  * Runs alternate between no throttling and 4x, each in a new profile with a cold compiler. The
  * ratio of the two shows, for each step, whether the throttle applies to it.
@@ -92,12 +92,13 @@ function summarizeRuns(runs: Timings[]): string {
 }
 
 test.for([
-  ["yes/no", 20],
-  ["yes/no", 50],
-  ["reference", 20],
-  ["reference", 50],
-  ["128 slots", 20],
-])("%s, cluster of %i", async (parameters) => {
+  ["yes/no", 8, 20],
+  ["reference", 8, 20],
+  ["128 slots", 8, 20],
+  ["yes/no", 200, 20],
+  ["reference", 200, 20],
+  ["reference", 200, 50],
+])("%s, %i servers, cluster of %i", async (parameters, { task }) => {
   const browser = await launchBrowser();
   onTestFinished(() => browser.close());
   const runCount = REPEAT_COUNT * THROTTLING_RATES.length;
@@ -109,7 +110,7 @@ test.for([
     const { rate, runs } = getItem(series, index % series.length);
     runs.push(await measureBallot(browser, gateway, setup, code, rate));
   }
-  const heading = `${parameters.join(", ")} members: ${setup.gzipBytes} bytes with gzip; ms, median (maximum)`;
+  const heading = `${task.name}: ${setup.gzipBytes} bytes with gzip; ms, median (maximum)`;
   console.log(
     [heading, ...series.map(({ rate, runs }) => `${rate}x: ${summarizeRuns(runs)}`)].join("\n"),
   );

@@ -44,6 +44,8 @@ async function completeCast(page: Page): Promise<void> {
 
 test("no history entry shows anything of a member who has finished", async () => {
   const { page, firstVoter } = await openSite();
+  // A finalizer of comlink that happens to run in a cached page evicts that page.
+  await page.addInitScript("delete window.FinalizationRegistry");
   await page.addInitScript(
     'addEventListener("pageshow", (event) => (window.isRestored = event.persisted))',
   );
