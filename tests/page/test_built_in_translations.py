@@ -6,7 +6,12 @@ from click.testing import CliRunner
 from ruvera.cli.main import main
 from ruvera.election.question import Question, Wording
 from ruvera.page.site import load_site_translations
-from ruvera.page.translation import BUILT_IN_LANGUAGES, decode_translation
+from ruvera.page.translation import (
+    BUILT_IN_LANGUAGES,
+    decode_translation,
+    list_missing_keys,
+    load_built_in_translation,
+)
 from tests.support.elections import create_test_election
 
 
@@ -26,6 +31,7 @@ def build_site(directory, languages, *options):
 
 @pytest.mark.parametrize("language", BUILT_IN_LANGUAGES)
 def test_built_in_translation_has_the_english_keys_and_placeholders(language):
+    assert list_missing_keys(load_built_in_translation(language)) == []
     output = CliRunner().invoke(main, ["page", "translation", language]).stdout_bytes
     translation = decode_translation(output, language)
     assert (translation.language, translation.is_machine_translated) == (language, language != "en")

@@ -96,7 +96,6 @@ def pin_manifest(
 ) -> dict[str, object]:
     """Return the digest of `manifest` and the fields that web/src/election/manifest.ts reads."""
     return {
-        "version": manifest.version,
         "digest": manifest.digest,
         "organization": manifest.organization,
         "questions": list(map(_describe_question, manifest.questions)),

@@ -74,7 +74,7 @@ def load_english() -> Translation:
 
 
 def load_built_in_translation(language: str) -> Translation:
-    """Return the translation for one of BUILT_IN_LANGUAGES. It may lack the newest messages."""
+    """Return the translation for one of BUILT_IN_LANGUAGES."""
     return msgspec.json.decode(_BUILT_IN_FILES[language].read_bytes(), type=Translation)
 
 

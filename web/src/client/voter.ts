@@ -35,7 +35,7 @@ const LOOK_UP_FACTOR = 1.5;
 const DEFAULT_DEAL_TIME_MS = 300;
 // A reloaded page has measured nothing, and loses its choice if it misses its cluster.
 const SLOWEST_DEAL_TIME_MS = 2000;
-// A large deal takes about this many times as long as a join. See journal/browser-computation.md.
+// A large deal takes at most this many times as long as a join. See journal/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
 
 export interface CastProgress {
@@ -263,10 +263,12 @@ export class VoterClient {
       step = { retryAfterMs: 0 };
     }
     if (step.needsAgreement) step = (await this.#confirmReceipt(connection)) ?? step;
-    if (device.status && device.status !== status) {
-      if (!device.isActive && !step.result) this.#onStatus?.(device.status);
-      void this.#prepareBallot(link);
+    if (device.status && device.status !== status && !device.isActive && !step.result) {
+      this.#onStatus?.(device.status);
     }
+    // A new join after an exclusion needs new coefficients.
+    const hasRejoined = device.stage === "joined" && stage !== "joined";
+    if (device.status !== status || hasRejoined) void this.#prepareBallot(link);
     if (step.result || step.isFinalStatus) {
       link.close();
     } else if (step.retryAfterMs !== undefined) {

@@ -13,7 +13,6 @@ const Server = z.object({
 export type Server = z.output<typeof Server>;
 
 export const Manifest = z.object({
-  version: Index,
   digest: Base64Bytes,
   organization: z.string(),
   questions: z.tuple([Question], Question),
