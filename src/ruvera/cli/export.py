@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from ruvera.audit.export import export_record
+from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.data_export import export_data_directories
 from ruvera.cli.election_format import any_manifest_option, is_archived
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
@@ -73,6 +74,7 @@ def export_election(
         return
     if is_archived(manifest):
         raise OlderManifestError(manifest.version)
+    detect_rollback(manifest)
     entries = run_until_terminated(
         export_record(
             manifest,

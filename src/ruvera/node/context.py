@@ -45,13 +45,13 @@ class NodeContext:
 
     @property
     def is_voting_live(self) -> bool:
-        """Whether the ledger is live, and no wait for the officer keeps clusters from opening."""
-        return self.replica.is_live and self.state.unconfirmed_recovery is None
+        """Whether the ledger is live, and voting waits for neither a recovery nor the officer."""
+        return self.replica.is_live and not self.state.is_voting_paused
 
     @property
     def may_count_ballots(self) -> bool:
-        """Whether no recovery may have dropped the revocation of an open cluster's member."""
-        return self.state.unconfirmed_recovery is None and not self.state.is_officer_waived
+        """Whether the ledger cannot have lost the revocation of an open cluster's member."""
+        return not self.state.is_voting_paused and not self.state.is_officer_waived
 
     def read_subtotal_entry(self, ledger_index: int | None) -> SubtotalCommitted | None:
         """Return the entry at `ledger_index` if it is a committed and accepted subtotal."""

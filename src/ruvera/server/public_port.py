@@ -25,6 +25,7 @@ from ruvera.server.reader_connection import (
     ReaderConnection,
     create_request,
     dispatch_request,
+    exceeds_request_limit,
 )
 from ruvera.server.responses import JsonErrorHandler, build_common_headers
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
@@ -72,7 +73,7 @@ class RequestRouter(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._request += data
-        if len(self._request) > MAX_REQUEST_BYTES:
+        if exceeds_request_limit(self._request):
             self._transport.abort()
         elif HEADER_TERMINATOR not in self._request.lstrip(b"\r\n"):
             return

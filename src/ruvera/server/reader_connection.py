@@ -6,6 +6,7 @@ from typing import cast
 
 from aiohttp import web
 
+from ruvera.api.responses import CHECKPOINT_REPORT_PATH, MAX_CHECKPOINT_BYTES
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.responses import REFUSAL_KEY, ApiError
 
@@ -13,14 +14,24 @@ MAX_REQUEST_BYTES = 16 * 2**10
 # aiohttp's router takes time that is quadratic in the number of path segments.
 MAX_TARGET_BYTES = 512
 HEADER_TERMINATOR = b"\r\n\r\n"
+_REPORT_PREFIX = f"POST {CHECKPOINT_REPORT_PATH} ".encode()
 
 RequestHandler = Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]
+
+
+def exceeds_request_limit(requests: bytes) -> bool:
+    """Return whether the unanswered `requests` are too large.
+
+    A checkpoint may need more, and a browser sends it without waiting for `read_large_body`.
+    """
+    body_size = MAX_CHECKPOINT_BYTES if requests.startswith(_REPORT_PREFIX) else 0
+    return len(requests) > MAX_REQUEST_BYTES + body_size
 
 
 class ReaderConnection(asyncio.Protocol):
     """Passes one request at a time to aiohttp, since a parsed request takes many times its size.
 
-    The connection is aborted if its unanswered requests exceed MAX_REQUEST_BYTES together.
+    The connection is aborted if its unanswered requests exceed the limit together.
     """
 
     def __init__(self, http_protocol: asyncio.Protocol, pool: ConnectionPool) -> None:
@@ -54,10 +65,10 @@ class ReaderConnection(asyncio.Protocol):
             data, self._streamed_size = data[len(body) :], self._streamed_size - len(body)
             self._upload_pool.mark_progress(self._transport)
             self._http_protocol.data_received(body)
-        if len(self._buffer) + len(data) > MAX_REQUEST_BYTES:
+        self._buffer += data
+        if exceeds_request_limit(self._buffer):
             self._transport.abort()
         else:
-            self._buffer += data
             self._forward_request()
 
     async def serve_request(
@@ -99,7 +110,8 @@ class ReaderConnection(asyncio.Protocol):
         """Return the size of the current request's header, or 0 if that is incomplete."""
         buffer = self._buffer
         # Empty lines may precede a request.
-        header_end = buffer.find(HEADER_TERMINATOR, len(buffer) - len(buffer.lstrip(b"\r\n")))
+        header_start = len(buffer) - len(buffer.lstrip(b"\r\n"))
+        header_end = buffer.find(HEADER_TERMINATOR, header_start, MAX_REQUEST_BYTES)
         return header_end + len(HEADER_TERMINATOR) if header_end >= 0 else 0
 
     def _forward_request(self) -> None:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ruvera.api.responses import (
     MIN_REFRESH_INTERVAL_S,
+    ROLLBACK_CODE,
     Condition,
     RegionStatus,
     ServerStatus,
@@ -101,6 +102,7 @@ class StatusBuilder:
             amendment_counts={kind.value: count for kind, count in state.amendments.counts.items()},
             is_officer_waived=state.is_officer_waived,
             recovery_count=len(state.recoveries),
+            rollback_count=len(state.rollbacks),
             phase=state.phase.value,
             ballot_count=state.ballot_count,
             ledger_size=self._context.replica.committed_size,
@@ -162,6 +164,8 @@ class StatusBuilder:
             if replica.is_replaying or (replica.leader_index is not None and has_quorum):
                 return "catching_up", None
             return "no_majority", replica.required_server_count
+        if self._context.state.is_awaiting_recovery:
+            return ROLLBACK_CODE, manifest.quorum
         if self._context.state.unconfirmed_recovery is not None:
             return "awaiting_officer", None
         match self._context.state.phase:

@@ -35,6 +35,7 @@ export const Status = z.extend(Conduct, {
   remaining_grace_s: z.nullable(z.number()),
   electorate_size: z.nullable(Index),
   recovery_count: z.nullable(Index),
+  rollback_count: z.nullable(Index),
   ledger_size: z.nullable(Index),
   queued_device_count: Index,
   has_quorum: z.boolean(),
@@ -71,11 +72,17 @@ const QuestionResult = z.object({
 export type QuestionResult = z.output<typeof QuestionResult>;
 
 export const Result = z.object({
+  // The certificate lists the rollbacks beside its result.
+  rollback_count: z.optional(Index),
   manifest_digest: z.string(),
   member_count: Index,
   questions: z.array(QuestionResult),
 });
 export type Result = z.output<typeof Result>;
 
-export const Certificate = z.extend(Conduct, { result: Result, recoveries: z.array(z.unknown()) });
+export const Certificate = z.extend(Conduct, {
+  result: Result,
+  recoveries: z.array(z.unknown()),
+  rollbacks: z.array(z.unknown()),
+});
 export type Certificate = z.output<typeof Certificate>;

@@ -2,23 +2,42 @@ import { Fact, Notice } from "../ui/layout.tsx";
 import { formatCount, formatDateTime, translate } from "../ui/translation.ts";
 import type { Conduct } from "../client/api-types.ts";
 
-const EVENT_KINDS = ["extend", "revoke", "reissue", "add", "remove", "recovery"] as const;
+const EVENT_KINDS = [
+  "extend",
+  "revoke",
+  "reissue",
+  "add",
+  "remove",
+  "recovery",
+  "rollback",
+] as const;
 
-/** The officer's amendments, the operators' recoveries and the grace, if there were any. */
+/** The officer's amendments, the recoveries, the rollbacks and the grace, if there were any. */
 export function ConductCard({
   conduct,
   recoveryCount,
+  rollbackCount,
 }: {
   conduct: Conduct;
   recoveryCount: number;
+  rollbackCount: number;
 }) {
-  const counts: Record<string, number> = { ...conduct.amendment_counts, recovery: recoveryCount };
+  const counts: Record<string, number> = {
+    ...conduct.amendment_counts,
+    recovery: recoveryCount,
+    rollback: rollbackCount,
+  };
   const kinds = EVENT_KINDS.filter((kind) => counts[kind]);
   const { grace_ended_at_s, grace_ballot_count } = conduct;
   if (kinds.length === 0 && grace_ended_at_s === null) return null;
   return (
     <section class="card">
       <h2>{translate("conduct.title")}</h2>
+      {rollbackCount > 0 && (
+        <Notice tone="warning" icon="warning">
+          {translate("conduct.rollback_text")}
+        </Notice>
+      )}
       {recoveryCount > 0 && <p>{translate("conduct.recovery_text")}</p>}
       {conduct.is_officer_waived && grace_ended_at_s !== null && (
         <Notice tone="warning" icon="warning">

@@ -26,7 +26,7 @@ function StatusApp() {
 }
 
 function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) {
-  const { live, conduct, recoveryCount, turnout, result } = snapshot;
+  const { live, conduct, recoveryCount, rollbackCount, turnout, result } = snapshot;
   return (
     <>
       {result && <ResultCard result={result} server={live?.server} />}
@@ -43,7 +43,7 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
       {live && !isStale && !result && (
         <ServersCard status={live.status} state={getElectionState(snapshot)} />
       )}
-      <ConductCard conduct={conduct} recoveryCount={recoveryCount} />
+      <ConductCard conduct={conduct} recoveryCount={recoveryCount} rollbackCount={rollbackCount} />
       {live && (
         <p class="hint source full-width">
           {translate("status.source", {

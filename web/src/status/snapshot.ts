@@ -18,6 +18,7 @@ export interface Snapshot {
   live: { server: Server; status: Status } | null;
   conduct: Conduct;
   recoveryCount: number;
+  rollbackCount: number;
   turnout: Turnout | null;
   result: Result | null;
 }
@@ -30,7 +31,7 @@ export function getElectionState({ live, result }: Snapshot) {
   if (phase === null) return "unavailable";
   if (phase === "key_generation") return "preparing";
   if (phase === "decrypted") return "unconfirmed";
-  if (isAwaitingOfficer(live.status)) return "paused";
+  if (isAwaitingOfficer(live.status) || isRolledBack(live.status)) return "paused";
   if (phase === "closed" || period === "closed") return "counting";
   if (period === "before_opening") return "scheduled";
   if (!has_quorum) return "paused";
@@ -41,9 +42,15 @@ export function isAwaitingOfficer({ blocker_details }: Status): boolean {
   return blocker_details.some(({ code }) => code === "awaiting_officer");
 }
 
-/** Returns whether the officer may still restore an extension that a recovery has dropped. */
+/** Returns whether a reported rollback keeps the election from closing. */
+export function isRolledBack({ blocker_details, phase }: Status): boolean {
+  const isClosed = phase === "closed" || phase === "decrypted";
+  return !isClosed && blocker_details.some(({ code }) => code === "rollback");
+}
+
+/** Returns whether the officer may still restore an extension that the ledger has lost. */
 export function isExtensionRestorable(status: Status): boolean {
-  return isAwaitingOfficer(status) && !status.is_officer_waived;
+  return isRolledBack(status) || (isAwaitingOfficer(status) && !status.is_officer_waived);
 }
 
 /** Returns false if the server may lack ballots or an extension that others have. */
@@ -56,8 +63,9 @@ export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
   try {
     const conduct = await fetchCertificate(manifest, siteUrl);
     const turnout = await fetchFinalFile(siteUrl, "turnout", Turnout);
-    const { result, recoveries } = conduct;
-    return { live: null, conduct, recoveryCount: recoveries.length, turnout, result };
+    const { result, recoveries, rollbacks } = conduct;
+    const counts = { recoveryCount: recoveries.length, rollbackCount: rollbacks.length };
+    return { live: null, conduct, ...counts, turnout, result };
   } catch (error) {
     console.info("The final files are unavailable:", error);
     return null;
@@ -86,8 +94,11 @@ async function fetchServerTurnout(server: Server, signal: AbortSignal) {
 type ServerResponse = Awaited<ReturnType<typeof fetchServerTurnout>>;
 
 function createSnapshot({ server, status, turnout }: ServerResponse): Snapshot {
-  const recoveryCount = status.recovery_count ?? 0;
-  return { live: { server, status }, conduct: status, recoveryCount, turnout, result: null };
+  const counts = {
+    recoveryCount: status.recovery_count ?? 0,
+    rollbackCount: status.rollback_count ?? 0,
+  };
+  return { live: { server, status }, conduct: status, ...counts, turnout, result: null };
 }
 
 const search = new ServerSearch(manifest.servers);
@@ -124,5 +135,6 @@ export async function fetchFullSnapshot(
   const result = await fetchAgreedResult(manifest, timeout).catch(() => null);
   // This server may have lied about the phase.
   if (!result) search.forgetServer();
-  return { ...snapshot, result };
+  // The agreed count, so that this server cannot hide a rollback.
+  return { ...snapshot, result, rollbackCount: result?.rollback_count ?? snapshot.rollbackCount };
 }

@@ -11,6 +11,7 @@ import {
   isAwaitingOfficer,
   isCurrent,
   isExtensionRestorable,
+  isRolledBack,
   type Snapshot,
 } from "./snapshot.ts";
 
@@ -78,6 +79,7 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
 function getAdvice(state: PageState, status: Status | undefined): string | null {
   if (state === "unreachable" || state === "busy") return translate(`status.${state}_text`);
   if (!status || state === "final" || state === "scheduled") return null;
+  if (isRolledBack(status)) return translate("advice.rollback");
   const isBlocked = status.blocker_details.length > 0;
   switch (state) {
     case "unavailable":

@@ -5,6 +5,7 @@ import {
   getGraceEndS,
   isAwaitingOfficer,
   isExtensionRestorable,
+  isRolledBack,
   type Snapshot,
 } from "../status/snapshot.ts";
 import { type SnapshotSource, useSnapshot } from "../status/use-snapshot.ts";
@@ -24,8 +25,8 @@ export interface PublicSchedule {
   graceEndS: number | null;
   /** Whether an extension may be missing, after a recovery or on servers without a quorum. */
   isCloseUnconfirmed: boolean;
-  /** Set while no ballot can be saved after a recovery. */
-  recoveryAdvice?: "advice.recovery" | "advice.waived";
+  /** Set while no ballot can be saved after a recovery or a rollback. */
+  recoveryAdvice?: "advice.recovery" | "advice.waived" | "advice.rollback";
 }
 
 /** Calls `onSchedule` with each schedule that the servers report. */
@@ -54,6 +55,9 @@ export function usePublicSchedule(
     status.closes_at_s >= state.schedule.closesAtS;
   const graceEndS =
     isGrace && !isOutdated && !status.is_officer_waived ? getGraceEndS(status) : null;
+  if (status && isRolledBack(status)) {
+    return { graceEndS, isCloseUnconfirmed, recoveryAdvice: "advice.rollback" };
+  }
   if (!status || !isAwaitingOfficer(status)) return { graceEndS, isCloseUnconfirmed };
   const recoveryAdvice = isRestorable ? "advice.recovery" : "advice.waived";
   return { graceEndS, isCloseUnconfirmed, recoveryAdvice };

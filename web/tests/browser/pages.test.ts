@@ -395,6 +395,12 @@ describe("voter page", () => {
     const checkTab = await page.context().newPage();
     await checkTab.goto(election.siteUrl);
     await clickButton(checkTab, "Check a receipt file");
+    const reportStatuses: unknown[] = [];
+    await page.context().route("**/v1/checkpoints", async (route) => {
+      const response = await route.fetch();
+      reportStatuses.push(await response.json());
+      await route.fulfill({ response });
+    });
     for (const [error, status, heading, verdict] of [
       ["no_receipt", 404, "This ballot is not in the count", "is not in the count"],
       ["no_quorum", 503, "Your receipt could not be checked again", "could not check"],
@@ -411,6 +417,9 @@ describe("voter page", () => {
       await checkTab.getByText(verdict).waitFor();
       await checkScreen(page, `receipt-${error}`);
     }
+    // Both tabs report the denied receipt, whose checkpoint these servers still include.
+    await expect.poll(() => reportStatuses.length).toBeGreaterThanOrEqual(2);
+    expect(reportStatuses[0]).toEqual({ status: "included" });
     await page.context().unrouteAll({ behavior: "ignoreErrors" });
   });
 

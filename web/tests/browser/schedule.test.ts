@@ -92,6 +92,18 @@ test.for([
   },
 );
 
+test("after a rollback, the page says why no ballot is saved", async () => {
+  const page = await openDevice(browser);
+  const blocker_details = [{ code: "rollback", required_server_count: null }];
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...status, period: "grace", blocker_details } });
+  });
+  await page.goto(election.siteUrl);
+  await page.getByText("have lost some of their data").waitFor();
+  expect(await page.locator("main").innerText()).not.toMatch(/Voting (has )?closed|grace/i);
+});
+
 test("the stated end of the grace ignores the answering server's own clock", async () => {
   const page = await openDevice(browser, { timezoneId: "UTC" });
   const { closesAtS } = election;

@@ -322,6 +322,12 @@ const withoutQuorum = { has_quorum: false, blocker_details };
 
 test.for([
   [
+    { blocker_details: [{ ...officerBlocker, code: "rollback" }], rollback_count: 1 },
+    "Voting is interrupted",
+    /cannot be confirmed.*have lost some of their data.*rolled back/s,
+    /safe/,
+  ],
+  [
     { blocker_details: [officerBlocker] },
     "Voting is interrupted",
     /check that your ballot/,

@@ -15,6 +15,7 @@ const CERTIFICATE = {
   is_officer_waived: false,
   amendment_counts: {},
   recoveries: [],
+  rollbacks: [],
   result: {
     manifest_digest: bytesToHex(manifest.digest),
     member_count: 30,
