@@ -13,8 +13,8 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.group import Point
-from ruvera.election.checkpoint import is_valid_checkpoint
-from ruvera.election.manifest import DEFAULT_GRACE_S, ServerInfo
+from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
+from ruvera.election.manifest import DEFAULT_GRACE_S, Manifest, ServerInfo
 from ruvera.election.question import Question
 from ruvera.election.receipt import verify_election_key
 from ruvera.ledger.state import ElectionState
@@ -364,6 +364,22 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.sockets.append(DeviceSocket(host, self._observe_frame))
         return self.sockets[-1]
 
+    async def _report_checkpoint(
+        self, _manifest: Manifest, checkpoint: Checkpoint
+    ) -> CheckpointStatus | None:
+        """Stand in for POST /v1/checkpoints, of whose f + 1 receivers only one is honest."""
+        followers = (
+            node for node in self.list_honest_nodes() if not node.context.replica.is_leader
+        )
+        if (
+            node := next((item for item in followers if item.context.replica.is_live), None)
+        ) is None:
+            return None
+        reporter = node.lifecycle.rollback_reporter
+        if (status := reporter.classify_checkpoint(checkpoint)) is CheckpointStatus.CONTRADICTING:
+            reporter.report_checkpoint(checkpoint, lambda _: None)
+        return status
+
     def _start_cast(self, device: SimulatedDevice) -> None:
         task = self._loop.create_task(self._run_device(device, Random(self.rng.getrandbits(64))))
         self._tasks[device] = task
@@ -394,6 +410,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 device.store,
                 region=row.region,
                 connector=link.connect,
+                reporter=self._report_checkpoint,
                 device_class=DEVICE_CLASSES[row.behavior],
                 rng=rng,
                 wall_clock=lambda: device.wall_time_origin_s + world.now_s,

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, replace
 from itertools import islice
@@ -14,13 +14,16 @@ from typing import Self
 from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
 from ruvera.client.fan_out import iterate_replies
 from ruvera.client.gateway_link import Gateway, GatewayLink
+from ruvera.client.rollback import commit_report
 from ruvera.client.state_store import StateStore, load_state
 from ruvera.client.state_writer import StateWriter
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connector, open_websocket
 from ruvera.crypto.group import Point
 from ruvera.election.ballot_layout import Choice
+from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
@@ -47,6 +50,7 @@ RECEIPT_CHECK_TIMEOUT_S = 30.0
 LAST_WRITE_TIMEOUT_S = 10.0
 
 DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
+Reporter = Callable[[Manifest, Checkpoint], Awaitable[CheckpointStatus | None]]
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,7 +67,7 @@ class VoterClient:
 
     The client prefers servers of the region index `region`. Each instance has its own
     connection, so one process can run many at once. As a context manager it calls `open` and
-    `close`.
+    `close`. If a server contradicts the stored receipt, `reporter` gets that receipt's checkpoint.
     """
 
     def __init__(
@@ -75,6 +79,7 @@ class VoterClient:
         *,
         region: int | None = None,
         connector: Connector = open_websocket,
+        reporter: Reporter = commit_report,
         device_class: DeviceFactory = Device,
         rng: Random | None = None,
         on_progress: Callable[[CastProgress], None] | None = None,
@@ -95,6 +100,9 @@ class VoterClient:
         self._cast_lock = asyncio.Lock()
         self.device = device_class(manifest, election_key, credential, load_state(store), self._rng)
         self.device.wall_clock = wall_clock
+        self._reporter = reporter
+        self._unreported_receipt = self.device.stored_receipt
+        self._reports: list[asyncio.Future[None]] = []
 
     async def __aenter__(self) -> Self:
         await self.open()
@@ -160,7 +168,9 @@ class VoterClient:
     async def close(self) -> None:
         """Release the connection. This cancels a running cast, which can be resumed."""
         await self._stop_task()
+        reports, self._reports = self._reports, []
         await self._writer.finish_writes(LAST_WRITE_TIMEOUT_S)
+        await asyncio.gather(*reports)
 
     async def _stop_task(self) -> None:
         if (task := self._task) is not None:
@@ -255,6 +265,7 @@ class VoterClient:
             return False
         if step.needs_agreement:
             step = await self._look_up_receipt(gateway) or step
+        self._report_contradicted_receipt()
         self._status_event.set()
         if step.result is not None:
             # A cast may have started during the look-up.
@@ -275,6 +286,17 @@ class VoterClient:
         for reply in step.frames:
             await link.send(reply)
         return False
+
+    def _report_contradicted_receipt(self) -> None:
+        """Report unless the first answer confirms it. The servers know if the gateway only lags."""
+        receipt, self._unreported_receipt = self._unreported_receipt, None
+        counted = None if self.device.status is None else self.device.status.receipt
+        if receipt and (counted is None or counted.entry.payload != receipt.entry.payload):
+            self._reports.append(asyncio.ensure_future(self._report_receipt(receipt)))
+
+    async def _report_receipt(self, receipt: Receipt) -> None:
+        if await self._reporter(self._manifest, receipt.entry.checkpoint) is None:
+            self._unreported_receipt = receipt  # The next frame starts another attempt.
 
     async def _look_up_receipt(self, gateway: Gateway) -> Step | None:
         """Ask other servers at once. Return the device's result if enough agree with `gateway`."""

@@ -12,7 +12,7 @@ from contextlib import asynccontextmanager, suppress
 import aiohttp
 from aiohttp import web
 
-from ruvera.api.responses import MANIFEST_HEADER
+from ruvera.api.responses import CHECKPOINT_REPORT_PATH, MANIFEST_HEADER
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.client.transport import VOTE_PATH, Connection, open_websocket
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -49,6 +49,7 @@ async def serve_local_site(
             [
                 web.get("/servers/{index}" + VOTE_PATH, handlers.relay_websocket),
                 web.get("/servers/{index}/v1/{path:[a-z0-9/-]+}", handlers.relay_request),
+                web.post("/servers/{index}" + CHECKPOINT_REPORT_PATH, handlers.relay_request),
                 web.get("/{name:[^/]*}", handlers.get_file),
             ]
         )
@@ -93,11 +94,19 @@ class _Handlers:
 
     async def relay_request(self, request: web.Request) -> web.StreamResponse:
         server = self._get_server(request)
-        url = build_url(server, f"/v1/{request.match_info['path']}")
+        url = build_url(
+            server, request.path.removeprefix(f"/servers/{request.match_info['index']}")
+        )
         try:
+            body = await request.read() or None
             context = get_pinned_context(server.certificate)
-            upstream = await self._session.get(
-                url, params=request.query, ssl=context, allow_redirects=False
+            upstream = await self._session.request(
+                request.method,
+                url,
+                params=request.query,
+                data=body,
+                ssl=context,
+                allow_redirects=False,
             )
         except (aiohttp.ClientError, OSError) as error:
             raise web.HTTPBadGateway(text=f"server {server.name} is unreachable") from error
