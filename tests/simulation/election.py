@@ -32,6 +32,7 @@ from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.ledger_monitor import LedgerMonitor
 from tests.simulation.outcome_monitor import OutcomeMonitor
 from tests.simulation.privacy_monitor import PrivacyMonitor
+from tests.simulation.time_monitor import TimeMonitor
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, Host, World
 from tests.support.closing import MemoryClosingStore
@@ -135,6 +136,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.ledger = self._create_ledger_monitor()
         self.privacy = PrivacyMonitor(self.manifest)
         self.outcomes = OutcomeMonitor(self.world)
+        self.time = TimeMonitor(self)
         monitors = (self.ledger, self.privacy, self.outcomes)
         self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.

@@ -112,6 +112,7 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     )
     if violations:
         raise ViolationError(violations[0].promise, violations[0].description)
+    election.time.check_ticks()
     check_grace(election)
     check_exposure_counts(election)
     election.timely_voter_counts = Counter(classify_timely_voters(election).values())
