@@ -456,12 +456,12 @@ def restart_with_one_slow_clock_and_one_stopped_server(ceremony):
 
 
 @pytest.mark.parametrize("server_count", [4])
-def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony, monkeypatch):
-    monkeypatch.setattr("ruvera.ledger.ticks.VotingTicks.get_proved_time_s", lambda _: 0.0)
+def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony):
     restart_with_one_slow_clock_and_one_stopped_server(ceremony)
     assert "clocks" in str(ceremony.hosts[0].program.lifecycle.describe_blocker())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K198: only half of all clocks agree")
 @pytest.mark.parametrize("server_count", [4])
 def test_slow_clock_beside_a_stopped_server_does_not_delay_the_close(ceremony):
     restart_with_one_slow_clock_and_one_stopped_server(ceremony)

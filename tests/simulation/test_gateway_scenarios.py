@@ -377,7 +377,8 @@ def test_backlog_of_voters_near_close_adds_nothing_to_what_the_leader_sends(elec
         message_sizes.append(len(encode(message)) * (sender == leader))
         return True
 
-    election.schedule_close(delay_s=18)
+    election.schedule_close(delay_s=19)
+    election.world.run_for(1)  # The step of the clocks causes a tick.
     election.world.message_filters.append(record_size)
     election.world.run_for(5)
     idle_bytes = sum(message_sizes)

@@ -106,8 +106,9 @@ class ElectionClock:
         """Return whether enough clocks are `delay_s` past the grace's start or expected end."""
         state, manifest = self._context.state, self._context.manifest
         if state.grace_started_index is None:
-            # Half of all clocks exceed any minority. The end is final, and needs a majority.
+            # More clocks than can be fast. The end is final, and needs a majority of all.
             clock_count = manifest.server_count - manifest.clock_majority + 1
+            clock_count -= self._time.slow_clock_count
             return self._time.are_clocks_past(state.closes_at_s + delay_s, clock_count)
         return self._are_clocks_past_end(self._estimate_grace_end_s(), delay_s)
 

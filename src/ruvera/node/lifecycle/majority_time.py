@@ -85,7 +85,7 @@ class MajorityTime:
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s, self._passed_offset_s = 0.0, -inf
         # The clocks that the ledger proves slow. Fewer of the others can then be wrong.
-        self._slow_clock_count = 0
+        self.slow_clock_count = 0
         self._last_medians: dict[int, _Median] = {}
         self._silent_offsets_s: dict[int, float] = {}
         self._confirming_servers: set[int] = set()
@@ -131,10 +131,7 @@ class MajorityTime:
         return server_count >= self._context.manifest.clock_majority
 
     def are_clocks_past(self, time_s: float, clock_count: int) -> bool:
-        """Return whether the median and all recent readings of `clock_count` clocks are past.
-
-        Clocks that the ledger proves slow count as past.
-        """
+        """Return whether the median and all recent readings of `clock_count` clocks are past."""
         if self.get_time_s() < time_s:  # This spares all but the last ticks a scan of all clocks.
             return False
         now_s = self._runtime.get_monotonic_s()
@@ -143,7 +140,7 @@ class MajorityTime:
             and now_s - self._readings[server][0].sent_at_s >= MIN_READING_AGE_S
             for server, offset_s in self._min_offsets_s.items()
         )
-        return server_count >= clock_count - self._slow_clock_count
+        return server_count >= clock_count
 
     def _poll_peers(self) -> None:
         self._replace_stale_readings()
@@ -263,15 +260,15 @@ class MajorityTime:
         slow_count = bisect_left(offsets_s, proved_s - self._runtime.get_monotonic_s())
         minority = manifest.server_count - manifest.clock_majority
         # With more, the ticks are wrong.
-        self._slow_clock_count = slow_count if slow_count <= minority else 0
+        self.slow_clock_count = slow_count if slow_count <= minority else 0
         # The malicious servers of a bare quorum may never answer.
         min_count = min(
-            minority - self._slow_clock_count + 1, manifest.quorum - manifest.fault_limit
+            minority - self.slow_clock_count + 1, manifest.quorum - manifest.fault_limit
         )
-        offsets_s = offsets_s[self._slow_clock_count - minority - 1 :]
+        offsets_s = offsets_s[self.slow_clock_count - minority - 1 :]
         passed_offset_s = offsets_s[0] if len(offsets_s) >= min_count else -inf
         self._passed_offset_s = max(passed_offset_s, self._confirmed_offset_s or -inf)
-        if self._slow_clock_count:
+        if self.slow_clock_count:
             self._median_offset_s = max(self._median_offset_s, self._passed_offset_s)
 
 
