@@ -1,4 +1,4 @@
-"""The ledger records the outages that happened, and no others."""
+"""The ticks record the outages that happened and no others, and pause the grace for them."""
 
 from copy import deepcopy
 from math import inf
