@@ -232,12 +232,6 @@ def derive_public_keys(
         yield from chain.from_iterable(batches)
 
 
-def build_roll(credentials: list[Credential], election_id: bytes) -> Roll:
-    """Return the roll of `credentials`, in voter index order."""
-    keys = (item.derive_signing_key(election_id).public_key for item in credentials)
-    return Roll.from_public_keys(keys, election_id)
-
-
 def _derive_key_batch(
     derive_credential: Callable[[int], Credential], election_id: bytes, voter_indexes: range
 ) -> list[bytes]:

@@ -12,6 +12,7 @@ from pathlib import Path
 import uvloop
 
 from ruvera.election.browser_urls import list_browser_hosts
+from ruvera.election.election_id import check_election_id, record_opening
 from ruvera.election.identity import (
     ServerIdentity,
     find_server_index,
@@ -47,6 +48,8 @@ from ruvera.server.tls import (
 
 logger = logging.getLogger(__name__)
 
+_OPENING_POLL_INTERVAL_S = 0.2
+
 
 @dataclass(frozen=True, slots=True)
 class ServerOptions:
@@ -81,6 +84,7 @@ def load_configuration(options: ServerOptions) -> ServerConfiguration:
     validate_server_keys(manifest)
     roll = open_verified_roll(manifest, options.election_directory)
     identity = load_identity(options.key_directory)
+    check_election_id(options.key_directory, manifest)
     return ServerConfiguration(manifest, roll, identity, find_server_index(manifest, identity))
 
 
@@ -130,6 +134,7 @@ async def start_components(
         runtime, storage, manifest, configuration.roll, configuration.identity, closing_store
     )
     call_or_abort(node.start)
+    resources.callback(asyncio.create_task(_await_opening(node, options.key_directory)).cancel)
     announcements = Announcements(runtime, transport, node.evidence_repair.missing_clusters)
     announcements.publish_announcement(certificate, manifest.requires_browser_certificates)
     status_builder = StatusBuilder(node, announcements.by_server)
@@ -155,6 +160,17 @@ async def start_components(
     )
     logger.info("listening on port %d and peer port %d", server.port, server.peer_port)
     return partial(_reload_certificate, certificate, announcements)
+
+
+async def _await_opening(node: TallyNode, key_directory: Path) -> None:
+    """Bind the election ID to the manifest, once a code may have been used or replaced."""
+    while True:
+        state = node.context.state
+        has_opened = state.opened_index is not None and node.clock.get_time_until_opening_s() <= 0
+        if has_opened or any(item.member_tag for item in state.amendments.entries):
+            break
+        await asyncio.sleep(_OPENING_POLL_INTERVAL_S)
+    await asyncio.to_thread(call_or_abort, record_opening, key_directory, node.context.manifest)
 
 
 def _reload_certificate(

@@ -5,6 +5,7 @@ template. Stamping it with opening and closing times is cheap and deterministic.
 """
 
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 from typing import Annotated
@@ -13,6 +14,7 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import SECRET_SIZE, Credential
+from ruvera.election.election_id import get_opening_path
 from ruvera.election.files import stage_directory
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.election.manifest import (
@@ -25,7 +27,7 @@ from ruvera.election.manifest import (
     load_manifest,
 )
 from ruvera.election.question import Question
-from ruvera.election.roll import ROLL_FILE, Roll, build_roll
+from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 from ruvera.errors import InputError
 from ruvera.simulator.workload import REGION_COUNT
 
@@ -51,8 +53,9 @@ def derive_credential(seed: int, voter_index: int) -> Credential:
 
 def derive_roll(seed: int, roll_size: int) -> Roll:
     """Return the roll of the first `roll_size` test credentials."""
-    credentials = [derive_credential(seed, voter_index) for voter_index in range(roll_size)]
-    return build_roll(credentials, hash_fields("test-election", seed)[:ELECTION_ID_SIZE])
+    election_id = hash_fields("test-election", seed)[:ELECTION_ID_SIZE]
+    keys = derive_public_keys(partial(derive_credential, seed), roll_size, election_id)
+    return Roll.from_public_keys(keys, election_id)
 
 
 def get_key_directory(prepared_directory: Path, server_index: int) -> Path:
@@ -105,6 +108,10 @@ def stamp_election(
     with stage_directory(election_directory) as directory:
         (directory / MANIFEST_FILE).write_bytes(encode_manifest(manifest))
         (directory / ROLL_FILE).symlink_to((prepared_directory / ROLL_FILE).resolve())
+    # Test elections deliberately share one roll, whose codes are public anyway.
+    for server_index in range(manifest.server_count):
+        key_directory = get_key_directory(prepared_directory, server_index)
+        get_opening_path(key_directory, manifest).unlink(missing_ok=True)
     return manifest
 
 
