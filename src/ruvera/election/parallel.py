@@ -1,5 +1,6 @@
 """An ordered, bounded map over worker processes, for offline work on a whole roll."""
 
+import gc
 import multiprocessing
 import os
 import signal
@@ -48,7 +49,7 @@ def map_in_processes(
     # starts here and inherits the mask; without it, SIGHUP would end the tracker first.
     with _block_interrupts():
         executor = ProcessPoolExecutor(
-            process_count, multiprocessing.get_context("spawn"), _start_parent_monitor
+            process_count, multiprocessing.get_context("spawn"), _initialize_worker
         )
     pending: deque[Future[ResultT]] = deque()
     try:
@@ -83,6 +84,12 @@ def _block_interrupts() -> Iterator[None]:
         yield
     finally:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
+
+
+def _initialize_worker() -> None:
+    # A task keeps thousands of objects alive, which the default threshold would scan repeatedly.
+    gc.set_threshold(100_000)
+    _start_parent_monitor()
 
 
 def _start_parent_monitor() -> None:
