@@ -70,6 +70,15 @@ def test_amendment_is_restored_after_voting_resumed_unless_its_member_has_a_late
     assert election.run_command("amend resume", computer=SECOND).stderr == ""
 
 
+def test_addition_is_not_restored_beside_one_with_which_it_was_never_compared(election):
+    election.run_command("amend add N1", computer=SECOND)
+    code = election.get_code(f"amend add N2 {EVA}", SECOND)
+    election.recover_ledger(0)
+    election.run_command(f"amend add X2 {EVA}")
+    assert election.restore_history(SECOND).stderr.count("Lost in a recovery") == 2
+    assert not election.is_working(code) and election.log.member_count == 13
+
+
 def test_lost_amendment_is_not_restored_after_a_second_recovery(election):
     replaced_code = election.get_code("amend reissue A1", SECOND)
     election.recover_ledger(0)

@@ -206,17 +206,23 @@ class AmendmentSession:
         for path in adopted_paths:
             path.unlink(missing_ok=True)
         history.delete_extension_files(len(self.log.entries))
-        lost = [item for item in missing if not self._restore_amendment(item)]
+        lost: list[Amended] = []
+        for amendment in missing:
+            if not self._restore_amendment(amendment, lost):
+                lost.append(amendment)
         self.lost_count += len(lost)
         document = self._build_document()
         self._store_document(replace(document, lost=document.lost + lost))
 
-    def _restore_amendment(self, stored: Amended) -> bool:
-        """Commit `stored` again, and return whether the ledger has accepted it."""
+    def _restore_amendment(self, stored: Amended, lost: Sequence[Amended]) -> bool:
+        """Commit `stored` again, unless one of `lost` forbids it. Return whether it committed."""
 
         def sign_change(log: AmendmentLog) -> Amended:
             if amendment := _find_commit(log, stored):
                 return amendment
+            # Another addition has the lost one's voter index, and its ID may be an alias.
+            if stored.kind is AmendmentKind.ADD and any(item.kind is stored.kind for item in lost):
+                raise AmendmentRejectedError("a later addition may be that of the same person")
             amendment = resign_amendment(log.manifest, self.officer_key, log.next_sequence, stored)
             if conflict := log.find_conflict(amendment):
                 raise AmendmentRejectedError(FINAL_REJECTIONS[conflict])
