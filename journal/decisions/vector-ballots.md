@@ -71,6 +71,7 @@ cases, against 58% with equal weights (simulated). Districts need clusters of on
 | Subtotal entry through a submitter or a relay | 8 KiB | 8 KiB plus 130 bytes a slot |
 | Lobby handover | 1,500 tickets | Also 6 MiB: about 200 tickets at 128 slots. Gateways repeat the others |
 | Page of subtotals | 5,000 ballots | Also 1 MiB of ciphertexts |
+| Evidence that a repair fetches, or an export buffers | 64 and 2,048 clusters | Also 8 MiB, and 100 MiB |
 | Deal timeout | By round trip | Plus the bytes beyond TCP's initial window at 1 Mbit/s: 0.18 s for the reference ballot. Reasoned, not measured on a slow link |
 
 The server frame's 1 MiB and the 4 MiB of a cluster's evidence hold the largest manifest. A Hello over 4 KiB follows the WebSocket upgrade

@@ -14,6 +14,7 @@ from typing import TypeVar
 from ruvera.audit.lost_evidence import verify_declared_loss
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
+from ruvera.crypto.group import POINT_SIZE
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
 from ruvera.election.entries import (
@@ -29,6 +30,7 @@ from ruvera.election.result import Tally
 from ruvera.election.roll import Roll, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
 from ruvera.net.concurrency_limit import ConcurrencyLimit
+from ruvera.protocol.sizes import count_clusters_within
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +38,8 @@ T = TypeVar("T")
 
 _MAX_CLIENT_COUNT = 8
 _MAX_EVIDENCE_REQUESTS = 64
-# The waits for lost evidence overlap among this many consecutive subtotals.
-_MAX_BUFFERED_SUBTOTALS = 2048
+# The waits for lost evidence overlap among the consecutive subtotals that fit into this size.
+_MAX_BUFFERED_BYTES = 100 * 2**20
 # An export that has begun waits 5 minutes for each part. The first five delays outlast a leader
 # election, and only they apply to the first request.
 _RETRY_DELAYS_S = (0.25, 0.5, 1, 2, 4, *[10] * 30)
@@ -77,13 +79,14 @@ async def export_record(
         tally, checkpoint = await _call_with_retries(
             lambda: _fetch_final_state(clients[0], include_result), _INITIAL_RETRY_COUNT
         )
-        source = _ApiSource(clients)
+        source = _ApiSource(manifest, clients)
         roll = await source.download_roll(manifest, directory)
         await source.download_ledger(checkpoint)
         while include_result and source.count_decryption_shares() < manifest.decryption_threshold:
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
-        chunks = generate_record(manifest, roll, checkpoint, tally, source, _MAX_BUFFERED_SUBTOTALS)
+        buffered_count = count_clusters_within(manifest, _MAX_BUFFERED_BYTES)
+        chunks = generate_record(manifest, roll, checkpoint, tally, source, buffered_count)
         await write_record(chunks, directory)
         verify_declared_loss(
             manifest, source.subtotals_without_evidence, declared_lost_count, source.silent_servers
@@ -107,7 +110,8 @@ async def write_record(chunks: AsyncGenerator[RecordChunk, None], directory: Pat
 class _ApiSource:
     """A RecordSource over the HTTP API. An interrupted download resumes; a false one restarts."""
 
-    def __init__(self, clients: Sequence[ApiClient]) -> None:
+    def __init__(self, manifest: Manifest, clients: Sequence[ApiClient]) -> None:
+        self._manifest = manifest
         self.subtotals_without_evidence: list[SubtotalCommitted] = []
         self.silent_servers: set[int] = set()
         self._clients = cycle(clients)
@@ -139,7 +143,9 @@ class _ApiSource:
 
     async def download_ledger(self, checkpoint: Checkpoint) -> None:
         entries = self._entries
-        max_bytes = _BASE_LEDGER_BYTES + _LEDGER_BYTES_PER_ENTRY * checkpoint.size
+        # At most every second entry is a subtotal, with two points for each slot.
+        entry_bytes = _LEDGER_BYTES_PER_ENTRY + POINT_SIZE * self._manifest.slot_count
+        max_bytes = _BASE_LEDGER_BYTES + entry_bytes * checkpoint.size
 
         async def resume_download(client: ApiClient) -> None:
             nonlocal max_bytes

@@ -18,10 +18,7 @@ from ruvera.protocol.frames import Proposal
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.pair_keys import PairKeys, derive_share_key
 from ruvera.protocol.roster import Cluster
-from ruvera.protocol.sizes import compute_share_size
-
-# The most frequent size of a roster, for which a device prepares its deal.
-EXPECTED_CLUSTER_SIZE = 20
+from ruvera.protocol.sizes import EXPECTED_CLUSTER_SIZE, compute_share_size
 
 
 class InvalidShareError(VerificationError):

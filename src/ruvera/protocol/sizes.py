@@ -6,6 +6,8 @@ from ruvera.crypto.group import POINT_SIZE, SCALAR_SIZE
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
 
+# The most frequent size of a roster.
+EXPECTED_CLUSTER_SIZE = 20
 # Bounds the fields of a message that do not grow with the ballot.
 _FIXED_FIELDS_BYTES = 4096
 # Bounds the header, signatures and digests that accompany one ballot in a ticket or a draft.
@@ -25,6 +27,11 @@ def compute_max_join_bytes(manifest: Manifest) -> int:
 def compute_max_roster_bytes(manifest: Manifest) -> int:
     """Return the limit of a message with all ballots of a cluster: its tickets, or its draft."""
     return MAX_CLUSTER_SIZE * compute_max_join_bytes(manifest) + _FIXED_FIELDS_BYTES
+
+
+def count_clusters_within(manifest: Manifest, max_bytes: int) -> int:
+    """Return how many clusters of the most frequent size have evidence of at most `max_bytes`."""
+    return max(1, max_bytes // (EXPECTED_CLUSTER_SIZE * compute_max_join_bytes(manifest)))
 
 
 def compute_max_device_frame_bytes(manifest: Manifest) -> int:

@@ -13,6 +13,7 @@ from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.protocol.evidence_table import build_evidence_writes
+from ruvera.protocol.sizes import count_clusters_within
 from ruvera.runtime import call_periodically
 
 logger = logging.getLogger(__name__)
@@ -21,6 +22,8 @@ SUBTOTALS_PER_TICK = 160
 # The first scan is faster, because an operator waits for it before replacing another disk.
 FIRST_SCAN_SUBTOTALS_PER_TICK = 800
 MAX_CONCURRENT_FETCH_COUNT = 64
+# Their responses fit into the send buffer of one holder.
+MAX_CONCURRENT_FETCH_BYTES = 8 * 2**20
 # A slower fetch has waited in a link's queue, as the ledger's messages then do.
 MAX_FETCH_DURATION_S = PEER_TIMEOUT_S / 2
 HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
@@ -57,7 +60,9 @@ class EvidenceRepair:
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
-        self._fetch_limit = ConcurrencyLimit(MAX_CONCURRENT_FETCH_COUNT)
+        fitting_count = count_clusters_within(context.manifest, MAX_CONCURRENT_FETCH_BYTES)
+        self._max_fetch_count = min(MAX_CONCURRENT_FETCH_COUNT, fitting_count)
+        self._fetch_limit = ConcurrencyLimit(self._max_fetch_count)
         self._is_scan_successful = False
         # On the runtime's clock, and None while the ledger is live.
         self._outage_scan_s: float | None = None
@@ -145,7 +150,7 @@ class EvidenceRepair:
             or message.cluster_id in self.missing_clusters
         ):
             return
-        if len(self._fetching_clusters) < MAX_CONCURRENT_FETCH_COUNT:
+        if len(self._fetching_clusters) < self._max_fetch_count:
             self._repair_subtotal(index)
         else:
             self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
