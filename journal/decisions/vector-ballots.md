@@ -79,7 +79,32 @@ as a message, which costs a cold connection one round trip.
 
 ## Measurements
 
-MEASUREMENTS
+All runs shared a 32-core host with other work, at a load average of 35 to 75. CPU times are therefore high, and latencies say little.
+
+| Eight server processes, 3,000 voters at 5,000 a minute, alternately | 0.5.0, yes/no | Yes/no | Reference |
+| --- | --- | --- | --- |
+| Server CPU for a ballot, ms | 15.7, 16.6 | 15.9, 16.1 | 70.8, 82.4; 63.8 with 5,000 voters |
+| Against 0.5.0's run of the same round | | 1.01, 0.97 | 4.5, 5.0 |
+| Device CPU, ms | 14.6, 15.6 | 14.4, 15.4 | 75, 91 |
+| Bytes for a ballot, with heartbeats and retries | 16,164, 16,208 | 16,024, 16,029 | 123,255, 135,774 |
+| p99, s | 2.1, 2.7 | 2.1, 2.6 | 36; no receipt for the slowest 1% |
+
+The reference ballot needs about 12 cores at this rate, half of them for the devices, and had three plus a busy pool of eight. Its runs were
+overloaded, and the close cut off the last one's queue after 2,445 receipts. No run broke a promise. **The target of 3 s at p99 is unmeasured.**
+An attester blocks its event loop for about 0.1 s on each reference draft, which is the first thing to check if a quiet run misses it.
+Each run also includes building the tables, about 3.5 s for each process. 200 servers were not measured.
+
+| One cluster of 20 (`benchmarks/ballot_cost.py`), for each ballot | 0.5.0, yes/no | Yes/no | Reference |
+| --- | --- | --- | --- |
+| Frames, bytes | 15,502 | 15,353 | 102,987 |
+| Evidence, bytes | 868 | 758 | 10,999 |
+| Gateway, coordinator, attester, ms (one run) | 0.38, 0.66, 0.67 | 0.56, 0.40, 0.56 | 7.7, 1.1, 8.4 |
+| Device before and after the cast, ms | 6.8 in all | 1.3, 5.0 | 29, 11 |
+
+`ruvera verify` on one core took 0.67 to 0.69 ms for each of 10,000 yes/no ballots, against 0.69 to 0.84 ms with 0.5.0. For 3,000 reference ballots it
+took 7.6 and 8.5 ms each, **above the target of 7 ms**. About 1.3 ms of that is start-up and tables, which a large record amortizes (estimated).
+
+Fresh simulation seeds all passed: 735000 to 735023 as they are, 735100 to 735117 with `--ballot bounded`, and 735200 to 735202 with `--ballot reference`.
 
 ### Where a reference verification goes
 
