@@ -1,6 +1,7 @@
 """The production mirror on the simulated clock, network and disk."""
 
 import asyncio
+from contextlib import contextmanager
 from random import Random
 
 from ruvera.api.mirror_messages import LEDGER_POLL_TIMEOUT_S
@@ -98,6 +99,7 @@ class SimulatedMirror:
 
     def __exit__(self, *_exception):
         self.crash()
+        self._loop.close()
 
     def start(self):
         host = self.host
@@ -105,13 +107,13 @@ class SimulatedMirror:
         host.storage = SimulatedStorage(host.runtime, host.disk)
         rng = Random(self._world.rng.getrandbits(64))
         self.mirror = Mirror(self._manifest, host.storage, self.network, rng, [self])
-        task = self._loop.create_task(self.mirror.run_forever())
-        task.add_done_callback(lambda task: task.cancelled() or task.result())
+        self._task = self._loop.create_task(self.mirror.run_forever())
+        self._task.add_done_callback(lambda task: task.cancelled() or task.result())
 
     def crash(self):
         """Stop at once, and lose the unsynced writes."""
         self.host.crash()
-        self._loop.close()
+        self._task.cancel()
 
     def handle_load(self, ledger):
         self._next_index, self.entry_times_s = ledger.state.size, {}
@@ -137,3 +139,36 @@ class SimulatedMirror:
             )
 
         self._world.run_until(is_current, timeout_s)
+
+
+@contextmanager
+def check_mirror(election):
+    """Run a mirror that crashes and loses its disk. It must end on the servers' branch."""
+    world, rng = election.world, Random(election.rng.getrandbits(64))
+
+    def restart_mirror():
+        if rng.random() < 0.2:
+            mirror.host.wipe_disk()
+        mirror.start()
+        world.schedule(rng.expovariate(1 / 60), crash_mirror)
+
+    def crash_mirror():
+        if not is_finished:
+            mirror.crash()
+            world.schedule(rng.expovariate(1 / 5), restart_mirror)
+
+    with SimulatedMirror(world, election.manifest) as mirror:
+        is_finished = False
+        world.schedule(rng.expovariate(1 / 20), crash_mirror)
+        yield
+        is_finished = True
+        election.wait_until(
+            lambda: (
+                mirror.host.runtime
+                and any(node.context.replica.is_live for node in election.list_honest_nodes())
+            ),
+            120,
+            "running mirror and live ledger",
+        )
+        mirror.wait_until_current(120, requires_evidence=False)
+        assert not mirror.mirror.get_status().is_stopped

@@ -25,6 +25,7 @@ from tests.simulation import random_attacks, random_election, sparse_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.mirrors import check_mirror
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.tracing import enable_tracing
@@ -56,6 +57,7 @@ def run_seed(
     scenario_name: str | None = None,
     is_large_election: bool = False,
     ballot_name: str | None = None,
+    has_mirror: bool = False,
 ) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
@@ -73,7 +75,8 @@ def run_seed(
         if is_traced:
             enable_tracing(election)
         try:
-            scenario.run_election(election)
+            with check_mirror(election) if has_mirror else nullcontext():
+                scenario.run_election(election)
         except Exception as error:
             failure = f"at {election.world.now_s:.2f} s: {type(error).__name__}: {error}"
             if is_traced:
@@ -121,6 +124,7 @@ def main() -> int:
         "--large-election", action="store_true", help="use the rules after the first 1,000 ballots"
     )
     parser.add_argument("--ballot", choices=BALLOTS, help="vote on this ballot in every seed")
+    parser.add_argument("--mirror", action="store_true", help="add a mirror that crashes at random")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
@@ -133,6 +137,7 @@ def main() -> int:
         scenario_name=options.scenario,
         is_large_election=options.large_election,
         ballot_name=options.ballot,
+        has_mirror=options.mirror,
     )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0

@@ -5,6 +5,14 @@ from tests.simulation.mirrors import SimulatedMirror
 
 
 @pytest.fixture
+def short_slices(monkeypatch):
+    """Give a short ledger the many slices, stored checkpoints and snapshots of a long one."""
+    monkeypatch.setattr("ruvera.consensus.mirror_slices.MAX_FETCH_ENTRIES", 2)
+    monkeypatch.setattr("ruvera.consensus.log.CHECKPOINT_INTERVAL_ENTRIES", 3)
+    monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", 4)
+
+
+@pytest.fixture
 def election():
     with MaliciousElection(0, 5, [], []) as election:
         election.wait_until_open()

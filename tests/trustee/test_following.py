@@ -88,6 +88,7 @@ def test_silent_server_delays_an_entry_by_one_hedge(election, mirror):
 
 
 @pytest.mark.parametrize("disk", ["kept", "old", "wiped", "without evidence"])
+@pytest.mark.usefixtures("short_slices")
 def test_mirror_catches_up_after_crashes(election, mirror, disk):
     old_disk = mirror.host.disk.create_snapshot()
     election.add_devices(3 * BALLOT_COUNT, spread_s=4, rtt_ms=70)
@@ -120,6 +121,7 @@ def test_certified_verdict_that_violates_the_rules_is_not_copied(election, mirro
 
 
 @pytest.mark.parametrize("has_lying_server", [False, True])
+@pytest.mark.usefixtures("short_slices")
 def test_recovery_is_followed_and_its_dropped_entries_are_kept(election, mirror, has_lying_server):
     snapshot = Snapshot(election)
     cast_ballots(election)

@@ -53,6 +53,7 @@ def test_recovery_keeps_commits_that_no_server_holds(election, mirror):
     assert not mirror.mirror.get_status().dropped_entry_count
 
 
+@pytest.mark.usefixtures("short_slices")
 @pytest.mark.parametrize("indexes", [range(5), range(4)])
 def test_key_directories_and_a_mirror_restore_the_election(election, mirror, indexes):
     cast_ballots(election)
@@ -122,3 +123,21 @@ def test_snapshot_from_before_any_mirror_waits_for_none_and_is_reported(election
         assert election.world.now_s - start_s < 4
         mirror.network.unreachable_servers = set()
         election.wait_until(lambda: election.get_state().reported_digests, 30, "report")
+
+
+def test_recovery_on_empty_directories_returns_to_a_stopped_mirrors_ledger(election, mirror):
+    snapshot = Snapshot(election)
+    cast_ballots(election)
+    mirror.crash()
+    roll_back_silently(election, snapshot)
+    mirror.start()
+    election.wait_until(lambda: election.get_state().reported_digests, 30, "report")
+    election.world.run_for(2)
+    crash_servers(election)
+    for host in election.world.hosts:
+        host.wipe_disk()
+    recover_servers(election, may_discard_commits=True)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+    cast_ballots(election)
+    mirror.wait_until_current()
+    assert not mirror.mirror.get_status().dropped_entry_count

@@ -53,8 +53,8 @@ def recover_ledger(
     if not (data_directory / DATABASE_FILE_NAME).exists():
         click.echo(
             f"Warning: {data_directory} holds no ledger. If this server has one, check --data: "
-            "the consent applies only to this directory. If no server has one and the election "
-            "has not closed, a recovery needs --discard-unavailable-commits.",
+            "the consent applies only to this directory. If no server or running mirror has one "
+            "and the election has not closed, a recovery needs --discard-unavailable-commits.",
             err=True,
         )
     with closing(BlockingStorage(data_directory, manifest.digest)) as storage:

@@ -121,8 +121,9 @@ def describe_missing_quorum(
             if voter.has_data or voter.has_old_data
         ]
         remedy = " or ".join(names) or (
-            "a server that has its ledger, or else on a restored backup of a data directory. If "
-            f"none exists, {manifest.quorum} operators can give up all ballots with "
+            "a server that has its ledger, or else on a restored backup of a data directory, or "
+            f"start a mirror. If that does not help, {manifest.quorum} operators can give up the "
+            "ballots that no mirror has, with "
             "`ruvera recover --discard-unavailable-commits`"
         )
         return (
