@@ -111,4 +111,6 @@ async def test_key_directories_and_a_mirror_yield_the_whole_record(cluster, tmp_
         await start_servers(cluster)
         await wait_for_result(cluster)
         run_ruvera(tmp_path, "export --election election --output record")
-    assert f"{VOTER_COUNT} ballots" in run_ruvera(tmp_path, "verify record")
+    run_ruvera(tmp_path, "export --election election --data mirror --output mirror-record")
+    for name in ("record", "mirror-record"):
+        assert f"{VOTER_COUNT} ballots" in run_ruvera(tmp_path, f"verify {name}")

@@ -26,7 +26,7 @@ from ruvera.trustee.network import MirrorNetwork, ServerRotation
 
 logger = logging.getLogger(__name__)
 
-# Each response has a checkpoint, which takes about 10 ms to verify with 200 servers.
+# Each response has a checkpoint, with 103 signatures to verify if there are 200 servers.
 MIN_POLL_INTERVAL_S = 0.2
 RETRY_DELAY_S = 1.0
 REPORT_INTERVAL_S = 5.0
