@@ -184,7 +184,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     run_command("export --election election --output record")
     output = run_command("verify record").stdout
     for text in (
-        'The motion passed: "Yes" has 17 of 20 votes (4/5 majority required).',
+        'The motion passed: "Yes" has 17 of 20 votes; 16 votes were needed (at least 4/5 of',
         "Electorate: 25 members (30 before amendments)",
         "Quorum: 20 ballots",
         "time: 2; Codes revoked: 2; Codes reissued: 2; Members added: 1; Members removed: 6",
@@ -209,7 +209,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     run_command("certificate record --output certificate")
     certificate = json.loads(Path("certificate/certificate.json").read_text())
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
-    assert certificate["rules"]["quorum_ballot_count"] == 20
+    assert certificate["result"]["quorum_ballot_count"] == 20
     assert certificate["grace_ended_at_s"] >= certificate["closes_at_s"] + manifest.grace_s
 
 

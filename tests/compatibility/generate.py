@@ -55,7 +55,7 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
         for index, name in enumerate(SERVER_NAMES)
     ]
     (directory / "inventory.toml").write_text("".join(servers))
-    outputs = "--election election --codes codes.csv"
+    outputs = f"--election election --codes codes.csv --expected-count {member_count}"
     run_ruvera(directory, f"roll import members.csv {outputs} --page-url https://example.org/")
     for name in SERVER_NAMES:
         keys = f"test-keys/{name}"
