@@ -87,7 +87,7 @@ All runs shared a 32-core host with other work, at a load average of 35 to 75. C
 | Against 0.5.0's run of the same round | | 1.01, 0.97 | 4.5, 5.0 |
 | Device CPU, ms | 14.6, 15.6 | 14.4, 15.4 | 75, 91 |
 | Bytes for a ballot, with heartbeats and retries | 16,164, 16,208 | 16,024, 16,029 | 123,255, 135,774 |
-| p99, s | 2.1, 2.7 | 2.1, 2.6 | 36; no receipt for the slowest 1% |
+| p99, s | 2.1, 2.7 | 2.1, 2.6 | 36; 505 voters without a receipt |
 
 The reference ballot needs about 12 cores at this rate, half of them for the devices, and had three plus a busy pool of eight. Its runs were
 overloaded, and the close cut off the last one's queue after 2,445 receipts. No run broke a promise. **The target of 3 s at p99 is unmeasured.**
