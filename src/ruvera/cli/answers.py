@@ -62,7 +62,8 @@ def complete_answers(
         for index in range(len(questions))
     }
     is_interactive = len(given_answers) < len(questions) or (sys.stdin and sys.stdin.isatty())
-    if is_interactive and (len(questions) > 1 or not questions[0].is_single_choice):
+    is_one_choice = [question.is_single_choice for question in questions] == [True]
+    if is_interactive and not is_one_choice:
         while (index := _review_answers(questions, language, answers)) is not None:
             answers[index] = _prompt_answer(questions, index, language)
     return tuple(answers.values())

@@ -8,11 +8,12 @@ from ruvera.cli.client_support import print_line
 from ruvera.election.percentages import compute_vote_percentages
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
-from ruvera.election.rule_text import format_question_prefix
+from ruvera.election.rule_text import describe_majority, format_question_prefix
+from ruvera.text.count_format import format_count
 
 
 def print_question_results(questions: Sequence[Question], result: ElectionResult) -> None:
-    """Print the counts and the outcome of each question, and an empty line after each."""
+    """Print the counts, the rule and the outcome of each question, and an empty line after each."""
     for index, (question, item) in enumerate(zip(questions, result.questions, strict=True)):
         print_line(f"{format_question_prefix(index, len(questions))}{item.question}")
         label_width = max(map(len, item.options))
@@ -20,5 +21,8 @@ def print_question_results(questions: Sequence[Question], result: ElectionResult
         for option, label in enumerate(item.options):
             percentage = f" {percentages[option]:6f}%" if option in percentages else ""
             print_line(f"  {label:{label_width}} {item.counts[option]:10,}{percentage}")
+        print_line(f"Majority: {describe_majority(question)}")
+        if item.quorum_ballot_count:
+            print_line(f"Quorum: {format_count(item.quorum_ballot_count, 'ballot')}")
         print_line(item.outcome.summary)
         click.echo()

@@ -129,7 +129,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """The options of an election with one question."""
         if len(self.questions) != 1:
             raise InputError(f"the election has {len(self.questions)} questions; use `questions`")
-        return self.questions[0].options
+        (question,) = self.questions
+        return question.options
 
     @property
     def server_count(self) -> int:
