@@ -103,7 +103,7 @@ async def cast_ballots(
                 manifest, election_key, credential, store, on_progress=stop_at_final_stage
             )
             with suppress(DeviceStoppedError, asyncio.CancelledError):
-                await client.cast(choice)
+                await client.cast(((choice,),))
         assert client.device.stage is (final_stage or Stage.JOINED)
         return {
             "member_id": f"A{row_index}",
@@ -130,6 +130,11 @@ def write_expected_values(directory: Path, manifest: Manifest, voters: list[dict
         path.unlink()
 
 
+def save_receipt(directory: Path, voters: list[dict]) -> None:
+    code = next(voter["code"] for voter in voters if voter["stage"] == Stage.SAVED.value)
+    run_ruvera(directory, f"receipt --election election --code {code} --output receipt.json")
+
+
 def sleep_until(unix_time_s: float) -> None:
     time.sleep(max(0, unix_time_s - time.time()))
 
@@ -140,8 +145,7 @@ def generate_closed_election(directory: Path) -> None:
     with start_servers(directory) as manifest:
         sleep_until(manifest.opens_at_s)
         voters = asyncio.run(cast_ballots(directory, manifest, [Stage.SAVED]))
-        code = voters[0]["code"]
-        run_ruvera(directory, f"receipt --election election --code {code} --output receipt.json")
+        save_receipt(directory, voters)
         sleep_until(manifest.closes_at_s + manifest.grace_s + 5)
         run_ruvera(directory, "export --election election --output record")
     write_expected_values(directory, manifest, voters)
@@ -154,6 +158,7 @@ def generate_open_election(directory: Path) -> None:
     with start_servers(directory) as manifest:
         sleep_until(manifest.opens_at_s)
         voters = asyncio.run(cast_ballots(directory, manifest, stages, CLUSTER_SIZE))
+        save_receipt(directory, voters)
     write_expected_values(directory, manifest, voters)
 
 

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+from base64 import b64encode
 from collections import Counter
 from pathlib import Path
 
@@ -172,3 +173,12 @@ def test_receipt_of_the_first_format_checks():
     directory = FIXTURES / "version-1"
     output = run_command(f"receipt --election {directory} {directory / 'receipt.json'}").output
     assert "(12 ballots)" in output
+
+
+def test_lost_amendments_of_an_earlier_history_are_listed():
+    voter_index = extract_election("release-0.5.0", "closed")[3]["voter_index"]
+    revocation = ["amended", 1, "revoke", voter_index, "", 0, b64encode(bytes(64)).decode()]
+    path = Path(f"amendments-{Path('fingerprint.txt').read_text()[:16]}.json")
+    path.write_text(json.dumps({"version": 2, "amendments": [], "dropped": [revocation]}))
+    output = run_command(f"amend list {RECORD_OPTIONS}").output
+    assert f"Lost in a recovery: code revoked (voter {voter_index}), member_id A3" in output

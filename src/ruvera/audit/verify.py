@@ -1,9 +1,10 @@
 """Offline verification of a whole election record."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -14,11 +15,12 @@ from ruvera.audit.evidence_check import (
     verify_evidence_digests,
 )
 from ruvera.audit.ledger_replay import LedgerReplay
-from ruvera.audit.record_reader import RecordReader, open_record
+from ruvera.audit.record_reader import RecordReader, open_record, open_record_files
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.electorate import Electorate
-from ruvera.election.manifest import MANIFEST_FILE, Manifest
+from ruvera.election.files import decode_document_version
+from ruvera.election.manifest import MANIFEST_FILE, MANIFEST_VERSION, Manifest
 from ruvera.election.outcome import QuestionResult
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
@@ -74,11 +76,26 @@ def verify_record(
     names the first faulty item found. With `allows_lost_evidence`, a subtotal with empty evidence
     is no fault, and the caller must report the certificate's `unverified_subtotals`.
     """
-    with open_verified_record(path, on_progress, expected_manifest_digest, receipts) as record:
+    open_verified = _select_verifier(path)
+    with open_verified(path, on_progress, expected_manifest_digest, receipts) as record:
         subtotals = record.report.certificate.unverified_subtotals
         if subtotals and not allows_lost_evidence:
             raise VerificationError(f"evidence of ledger entry {subtotals[0].ledger_index} is lost")
-        return record.report
+        report: VerificationReport = record.report
+        return report
+
+
+def _select_verifier(path: Path) -> Callable[..., AbstractContextManager[Any]]:
+    with open_record_files(path) as files:
+        version = files.read_manifest(
+            lambda data: decode_document_version(data, MANIFEST_VERSION, "manifest")
+        )
+    if version == MANIFEST_VERSION:
+        return open_verified_record
+    # The archive builds on this module, and auditors' scripts call it for records of any release.
+    from ruvera.archive import record
+
+    return record.open_verified_record
 
 
 @contextmanager

@@ -1,0 +1,136 @@
+"""`ruvera export --data` on directories whose logs and certificates differ."""
+
+import json
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from ruvera.audit.verify import verify_record
+from ruvera.consensus.messages import Lock, LogRecord
+from ruvera.consensus.store import LedgerStore, StoredLock
+from ruvera.crypto.merkle import MerkleTree
+from ruvera.election.checkpoint import hash_ledger_leaf
+from ruvera.election.entries import TermStarted, Verdict, encode_entry, encode_verdict
+from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
+from ruvera.protocol.evidence import decode_evidence
+from ruvera.protocol.evidence_table import build_evidence_writes
+from ruvera.server.storage import BlockingStorage
+from tests.compatibility.fixtures import read_json_lines, run_command
+from tests.support.ledgers import sign_checkpoint
+
+EXPORT = "export --election election --output exported --data"
+OTHER_ENTRY = (encode_entry(TermStarted(7, 2)), encode_verdict(Verdict()))
+
+
+@pytest.fixture
+def ledger(record_writer, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    record_writer.ledger.election.write(Path("election"))
+    return record_writer.ledger
+
+
+@pytest.fixture
+def write_directory(record_writer, ledger):
+    def write(name, log, committed_size, *, term=1, signers=None, replaced=(), has_evidence=True):
+        tree = MerkleTree(hash_ledger_leaf(*entry) for entry in log)
+        root = tree.get_root(committed_size)
+        with closing(BlockingStorage(Path(name), ledger.manifest.digest)) as storage:
+            store = LedgerStore(storage)
+            store.write_records(0, [LogRecord(term, *entry) for entry in log], lambda: None)
+            store.write_latest_checkpoint(
+                sign_checkpoint(ledger.election, term, committed_size, root, signers)
+            )
+            lock = Lock(term, committed_size + len(replaced), bytes(32), None)
+            store.write_lock(StoredLock(lock, tuple(LogRecord(term, *entry) for entry in replaced)))
+            store.flush_writes()
+            for cluster_id, evidence in (
+                record_writer.evidence_by_cluster.items() if has_evidence else ()
+            ):
+                parts = decode_evidence(evidence)
+                storage.write(build_evidence_writes(cluster_id, parts.draft, parts.completion))
+
+    return write
+
+
+def list_indexes(directory, file_name="ledger.jsonl", field="index"):
+    return [line[field] for line in read_json_lines(Path("exported", directory, file_name))]
+
+
+def test_directories_complete_each_other_to_the_servers_record(
+    ledger, write_directory, record_path
+):
+    write_directory("a", ledger.log, len(ledger.log), has_evidence=False)
+    write_directory("b", ledger.log[:19], 10)
+    assert "pass --declare-lost 3" in run_command(f"{EXPORT} a --declare-lost 2", 1).output
+    assert not Path("exported").exists()
+    run_command(f"{EXPORT} b a")
+    assert verify_record(Path("exported")).result.counts == (12, 11, 11)
+    assert sorted(path.name for path in Path("exported").iterdir()) == sorted(
+        path.name for path in record_path.iterdir()
+    )
+    for name in ("ledger.jsonl", "evidence.jsonl", "result.json", "roll.bin", "manifest.json"):
+        assert Path("exported", name).read_bytes() == (record_path / name).read_bytes()
+
+
+def test_declared_loss_leaves_the_evidence_empty(ledger, write_directory):
+    write_directory("a", ledger.log, len(ledger.log), has_evidence=False)
+    assert "declared lost: 3" in run_command(f"{EXPORT} a --declare-lost 3").output
+    run_command("verify exported", 3)
+
+
+def test_decryption_after_the_checkpoint_gives_no_result(ledger, write_directory):
+    write_directory("a", ledger.log, 15)
+    output = run_command(f"{EXPORT} a").output
+    assert f"Unconfirmed entries: {len(ledger.log) - 15}" in output
+    assert list_indexes(".") + list_indexes("unconfirmed/1") == list(range(len(ledger.log)))
+    assert list_indexes("unconfirmed/1", "evidence.jsonl", "ledger_index") == [16, 18]
+    assert not Path("exported/result.json").exists()
+
+
+def test_receipt_confirms_the_tail_or_names_the_missing_entries(ledger, write_directory):
+    write_directory("short", ledger.log[:19], 15)
+    write_directory("whole", ledger.log, 15)
+    receipt = Receipt(RECEIPT_VERSION, ledger.manifest.digest, 22, ledger.prove_entry(18))
+    Path("receipt.json").write_bytes(encode_receipt(receipt))
+    assert (
+        "no data directory has them all"
+        in run_command(f"{EXPORT} short --receipt receipt.json", 1).output
+    )
+    Path("forged.json").write_text(
+        json.dumps(json.loads(encode_receipt(receipt)) | {"voter_index": 0})
+    )
+    assert (
+        "--receipt forged.json: voter 0 is not"
+        in run_command(f"{EXPORT} whole --receipt forged.json", 1).output
+    )
+    assert "Unconfirmed" not in run_command(f"{EXPORT} short whole --receipt receipt.json").output
+    run_command("verify exported --receipt receipt.json")
+
+
+def test_checkpoint_without_a_quorum_confirms_nothing(ledger, write_directory):
+    write_directory("a", ledger.log, len(ledger.log), signers=[0, 1])
+    run_command(f"{EXPORT} a")
+    assert (list_indexes("."), len(list_indexes("unconfirmed/1"))) == ([], len(ledger.log))
+    assert not Path("exported/checkpoint.json").exists()
+
+
+def test_later_term_supersedes_a_longer_commit_whose_entries_are_kept(ledger, write_directory):
+    write_directory("dropped", ledger.log[:19], 19)
+    write_directory("recovered", [*ledger.log[:15], OTHER_ENTRY], 16, term=7)
+    run_command(f"{EXPORT} dropped recovered")
+    assert list_indexes(".", field="type")[15:] == ["term_started"]
+    assert list_indexes("unconfirmed/1") == [15, 16, 17, 18]
+
+
+def test_later_term_that_commits_less_keeps_the_longer_commit(ledger, write_directory):
+    write_directory("a", ledger.log[:19], 19)
+    write_directory("b", ledger.log[:19], 15, term=7)
+    run_command(f"{EXPORT} a b")
+    assert len(list_indexes(".")) == 19
+
+
+def test_locked_entries_that_the_log_replaced_are_exported(ledger, write_directory):
+    write_directory("a", [*ledger.log[:15], OTHER_ENTRY], 15, replaced=ledger.log[15:17])
+    run_command(f"{EXPORT} a")
+    assert (list_indexes("unconfirmed/1"), list_indexes("unconfirmed/2")) == ([15], [15, 16])
