@@ -111,9 +111,7 @@ def test_subtotal_after_an_abort_is_refused(ledger):
 
 @pytest.mark.parametrize("case", ["valid", "short", "duplicate", "other_cluster", "forged"])
 def test_only_a_valid_dissolve_proof_dissolves(ledger, case):
-    cluster_id, proof = ledger.create_dissolve_proof(
-        25, compute_dissolve_quorum(ELECTION.manifest, 25)
-    )
+    cluster_id, proof = ledger.create_dissolve_proof(25, compute_dissolve_quorum(25))
     *others, last = proof.signatures
     proof = {
         "valid": proof,

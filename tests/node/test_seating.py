@@ -138,7 +138,7 @@ def test_every_roster_can_finish_without_its_unreliable_members(unexposed_count,
     for roster in rosters:
         counts = [voter.exposure_count for voter in roster if voter.is_reliable]
         assert policy.min_size <= len(counts) <= len(roster) <= MAX_CLUSTER_SIZE
-        assert len(counts) >= compute_confirmation_quorum(MANIFEST, len(roster))
+        assert len(counts) >= compute_confirmation_quorum(len(roster))
         assert is_balanced(voter.exposure_count for voter in roster)
         spare_count = counts.count(0) - compute_required_unexposed(counts)
         assert spare_count >= (0 if policy.seats_everyone else 2)
@@ -196,6 +196,6 @@ def test_added_exposed_voters_displace_no_member_of_a_last_roster(unexposed_coun
     for roster, size in zip(rosters, sizes, strict=True):
         counts = {i: voter.exposure_count for i, voter in enumerate(roster) if voter.is_reliable}
         assert len(roster) <= MAX_CLUSTER_SIZE
-        assert len(counts) >= compute_confirmation_quorum(MANIFEST, len(roster))
+        assert len(counts) >= compute_confirmation_quorum(len(roster))
         assert is_balanced(voter.exposure_count for voter in roster)
         assert set(trim_set(counts)) >= {index for index in counts if index < size}

@@ -318,13 +318,10 @@ def test_reissued_code_abandons_the_stored_seat_and_counts_its_sum(cluster):
 
 @pytest.mark.parametrize("member_count", range(10, 51))
 def test_quorums_need_four_accomplices_and_survive_a_quarter(ledger, member_count):
-    threshold = limits.compute_threshold(ledger.manifest, member_count)
+    threshold = limits.compute_threshold(member_count)
     assert 2 * threshold - member_count in (4, 5)
-    assert (
-        threshold + limits.compute_dissolve_quorum(ledger.manifest, member_count) - member_count
-        == 4
-    )
-    spare_count = limits.compute_confirmation_quorum(ledger.manifest, member_count) - threshold
+    assert threshold + limits.compute_dissolve_quorum(member_count) - member_count == 4
+    spare_count = limits.compute_confirmation_quorum(member_count) - threshold
     assert spare_count < member_count / 4 <= spare_count + 1 <= member_count - threshold
 
 

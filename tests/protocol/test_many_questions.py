@@ -84,7 +84,7 @@ def test_largest_cluster_fits_every_limit(questions):
 
 def test_largest_server_frame_of_the_largest_ballot_fits_the_limit():
     manifest = create_open_ledger(questions=LARGEST).manifest
-    commitments = bytes(POINT_SIZE * compute_threshold(manifest, MAX_CLUSTER_SIZE))
+    commitments = bytes(POINT_SIZE * compute_threshold(MAX_CLUSTER_SIZE))
     positions = tuple(range(1, MAX_CLUSTER_SIZE + 1))
     shares = bytes(MAX_CLUSTER_SIZE * sizes.compute_share_size(manifest))
     dealers = [frames.SignedCommitments(i, commitments, bytes(64), bytes(32)) for i in positions]

@@ -7,7 +7,6 @@ import threading
 import time
 from random import Random
 
-import msgspec
 import pytest
 
 from ruvera.consensus.messages import Superseded
@@ -103,42 +102,6 @@ async def test_broadcast_arrives_in_order_with_the_certified_sender(mesh):
     assert mesh.received[1] == []
     await wait_until(lambda: all(len(items) == len(sizes) for items in mesh.received.values()))
     assert all(items == expected for items in mesh.received.values())
-
-
-def poison_server(server, other_server, defect):
-    """Return `server` with public keys that `manifest create` refuses since release 0.4.0."""
-    impostor = generate_identity(other_server.name, HOST, Random(3)).certificate
-    fields = {
-        "second_block": {"certificate": server.certificate + impostor},
-        "leading_text": {"certificate": "é\n" + server.certificate},
-        "no_certificate": {"certificate": server.certificate.replace("MII", "AAA", 1)},
-        "other_subject": {"certificate": impostor},
-        "small_order_key": {"signing_key": bytes(32)},
-    }[defect]
-    return msgspec.structs.replace(server, **fields)
-
-
-@pytest.mark.parametrize(
-    ("defect", "usable_count"),
-    [
-        ("second_block", 3),
-        ("leading_text", 3),
-        ("no_certificate", 2),
-        ("other_subject", 2),
-        ("small_order_key", 2),
-    ],
-)
-async def test_one_servers_keys_in_an_old_manifest_disconnect_no_other(mesh, defect, usable_count):
-    first, second, third = mesh.manifest.servers
-    servers = (first, second, poison_server(third, first, defect))
-    mesh.manifest = msgspec.structs.replace(mesh.manifest, version=2, servers=servers)
-    contexts = create_peer_contexts(mesh.manifest, mesh.directory / "0")
-    for context in (contexts.server, contexts.client):
-        assert context.cert_store_stats()["x509"] == usable_count
-    await mesh.connect_servers(usable_count)
-    mesh.transports[0].send_on_all_connections(2, encode(Request()))
-    mesh.runtimes[0].broadcast(range(3), Payload(b"data"))
-    await wait_until(lambda: mesh.received[1])
 
 
 async def test_message_sent_before_the_connection_exists_is_queued(mesh):

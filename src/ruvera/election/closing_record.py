@@ -24,7 +24,7 @@ from ruvera.election.files import (
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32, Index, Term
 
-CLOSING_RECORD_VERSION = 3
+CLOSING_RECORD_VERSION = 4
 DAMAGED_RECORD_REMEDY = (
     "If the file is damaged, restore it from the latest backup; do not delete it, since it records "
     "what this server has signed"
@@ -76,16 +76,6 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return replace(self, decrypted_root=root) if self.decrypted_root in (None, root) else None
 
 
-class _StoredRecord(ClosingRecord, frozen=True):
-    """A file of any version. In version 1, `root` binds only if it has a `locked_term`."""
-
-    first_term: int = 0
-    last_term: int = -1
-    locked_term: int | None = None
-    live_time_s: int = 0
-    downtimes_s: tuple[tuple[float, float], ...] = ()
-
-
 RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
 
 
@@ -130,14 +120,9 @@ class FileClosingStore:
         self._path = key_directory / f"{_FILE_PREFIX}{manifest_digest.hex()}.json"
 
     def register_election(self) -> None:
-        """Create or rewrite the file, so that an unwritable directory is noticed before close.
-
-        Until the first vote or commit, every earlier release can still read the file.
-        """
+        """Create or rewrite the file, so that an unwritable directory is noticed before close."""
         with self._lock_for_writing():
-            self.read_record()
-            data = b'{"version": 1}\n'
-            replace_file(self._path, self._path.read_bytes() if self._path.exists() else data)
+            replace_file(self._path, encode_json_document(self.read_record()))
 
     def read_record(self) -> ClosingRecord:
         """Implement ClosingStore."""
@@ -145,21 +130,11 @@ class FileClosingStore:
             return ClosingRecord()
         data = read_bounded_file(self._path, "closing record")
         try:
-            stored = decode_versioned_json(
-                data, _StoredRecord, CLOSING_RECORD_VERSION, str(self._path)
+            return decode_versioned_json(
+                data, ClosingRecord, CLOSING_RECORD_VERSION, str(self._path)
             )
         except InputError as error:
             raise InputError(f"{error}. {DAMAGED_RECORD_REMEDY}") from error
-        is_binding = stored.version > 1 or stored.locked_term is not None
-        return ClosingRecord(
-            root=stored.root if is_binding else None,
-            certificate=stored.certificate,
-            decrypted_root=stored.decrypted_root,
-            voted_term=stored.voted_term,
-            committed_size=stored.committed_size,
-            committed_root=stored.committed_root,
-            commit_proof=stored.commit_proof,
-        )
 
     def update_record(self, update: RecordUpdate) -> bool:
         """Implement ClosingStore, also for several processes that share the directory."""

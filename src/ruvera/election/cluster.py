@@ -74,6 +74,6 @@ def verify_dissolve_proof(manifest: Manifest, cluster_id: bytes, proof: Dissolve
     """Require that a dissolve quorum of the members of `cluster_id` signed `proof`."""
     if compute_cluster_id(manifest.digest, proof.keys) != cluster_id:
         raise VerificationError(f"dissolve proof is not for cluster {cluster_id.hex()}")
-    quorum = compute_dissolve_quorum(manifest, len(proof.keys.signing_keys))
+    quorum = compute_dissolve_quorum(len(proof.keys.signing_keys))
     digest = compute_dissolve_digest(cluster_id)
     verify_member_signatures(proof.keys, digest, proof.signatures, quorum)

@@ -161,20 +161,6 @@ def load_server_certificate(name: str, keys: PublicIdentity | ServerInfo) -> x50
     return certificate
 
 
-def load_peer_certificate(server: ServerInfo) -> str:
-    """Return the first PEM block of `server`, or raise InputError if its keys are unusable.
-
-    A manifest of version 1 or 2 may have unchecked content around that block.
-    """
-    try:
-        certificate = x509.load_pem_x509_certificate(server.certificate.encode())
-    except (ValueError, x509.InvalidVersion) as error:
-        raise InputError(str(error)) from error
-    block = certificate.public_bytes(serialization.Encoding.PEM).decode()
-    load_server_certificate(server.name, msgspec.structs.replace(server, certificate=block))
-    return block
-
-
 def validate_server_keys(manifest: Manifest) -> None:
     """Raise InputError if a server's keys are unusable."""
     for server in manifest.servers:

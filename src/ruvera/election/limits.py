@@ -15,22 +15,22 @@ MIN_ACCOMPLICE_COUNT = 4
 COMMITMENT_DIGEST_SIZE = 16
 
 
-def compute_threshold(_manifest: Manifest, member_count: int) -> int:
+def compute_threshold(member_count: int) -> int:
     """Return t: the signatures in a certificate, and the partial sums that a subtotal needs."""
     return ceil((member_count + MIN_ACCOMPLICE_COUNT) / 2)
 
 
-def compute_dissolve_quorum(manifest: Manifest, member_count: int) -> int:
+def compute_dissolve_quorum(member_count: int) -> int:
     """Return how many Dissolve signatures prove that a cluster's sum cannot be assembled."""
-    return member_count - compute_threshold(manifest, member_count) + MIN_ACCOMPLICE_COUNT
+    return member_count - compute_threshold(member_count) + MIN_ACCOMPLICE_COUNT
 
 
-def compute_confirmation_quorum(manifest: Manifest, member_count: int) -> int:
+def compute_confirmation_quorum(member_count: int) -> int:
     """Return how many confirmations a coordinator needs before it sends a certificate.
 
     A threshold of these members still releases if fewer than a quarter of the roster do not.
     """
-    return compute_threshold(manifest, member_count) + ceil(member_count / 4) - 1
+    return compute_threshold(member_count) + ceil(member_count / 4) - 1
 
 
 def compute_max_subtotal_bytes(manifest: Manifest) -> int:

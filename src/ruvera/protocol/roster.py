@@ -60,7 +60,7 @@ def _hash_roster(
     roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
     keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
     exposure_counts = tuple(header.exposure_count for header in headers)
-    threshold = compute_threshold(manifest, len(headers))
+    threshold = compute_threshold(len(headers))
     cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_counts, threshold)
     return cluster, join_ids
 

@@ -32,7 +32,7 @@ class InvalidShareError(VerificationError):
 def prepare_polynomial(manifest: Manifest, election_key: Point, rng: Random) -> PreparedPolynomial:
     """Return the coefficients of one deal. They serve a roster of any size."""
     key = get_ballot_key(manifest, election_key)
-    threshold = compute_threshold(manifest, EXPECTED_CLUSTER_SIZE)
+    threshold = compute_threshold(EXPECTED_CLUSTER_SIZE)
     return PreparedPolynomial(key, EXPECTED_CLUSTER_SIZE, threshold, rng)
 
 

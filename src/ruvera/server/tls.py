@@ -11,7 +11,7 @@ from cryptography import x509
 from ruvera.api.responses import CertificateDefect
 from ruvera.crypto.tls import KEY_EXCHANGE_CURVE
 from ruvera.election.files import read_bounded_file
-from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE, load_peer_certificate
+from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 
@@ -33,27 +33,22 @@ class PeerContexts(NamedTuple):
 
     server: ssl.SSLContext
     client: ssl.SSLContext
-    indexes_by_certificate: dict[bytes, int]  # of the trusted servers, by DER encoding
+    indexes_by_certificate: dict[bytes, int]  # by DER encoding
 
 
 def create_peer_contexts(manifest: Manifest, key_directory: Path) -> PeerContexts:
     """Return the mutual-TLS contexts. The transport matches each certificate to its server."""
     files = _get_identity_files(key_directory)
-    certificates = {}
-    for index, server in enumerate(manifest.servers):
-        try:
-            certificates[index] = load_peer_certificate(server)
-        except InputError as error:
-            logger.error("server %s has unusable keys, and counts as down: %s", server.name, error)
+    certificates = [server.certificate for server in manifest.servers]
     contexts = PeerContexts(
         _create_context(ssl.PROTOCOL_TLS_SERVER, files),
         _create_context(ssl.PROTOCOL_TLS_CLIENT, files),
-        {ssl.PEM_cert_to_DER_cert(block): index for index, block in certificates.items()},
+        {ssl.PEM_cert_to_DER_cert(block): index for index, block in enumerate(certificates)},
     )
     for context in (contexts.server, contexts.client):
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
-        context.load_verify_locations(cadata="".join(certificates.values()))
+        context.load_verify_locations(cadata="".join(certificates))
     contexts.client.set_ecdh_curve(KEY_EXCHANGE_CURVE)
     return contexts
 

@@ -59,7 +59,7 @@ class TicketClaims:
         claim_count = sum(claim.lobby == lobby for claim in self._claims.values())
         if message.nonce in self._claims or claim_count >= MAX_CLAIM_COUNT:
             return
-        quorum = compute_confirmation_quorum(context.manifest, len(tickets))
+        quorum = compute_confirmation_quorum(len(tickets))
         claim = _Claim(lobby, message.nonce, len(tickets) - quorum, on_granted)
         self._claims[claim.nonce] = claim
         for ticket in tickets:

@@ -34,12 +34,12 @@ class Confirming(RoundStage):
         context = cluster_round.context
         self._deals = deals
         self._reply_timeout_s = reply_timeout_s
-        self._dissolve_quorum = compute_dissolve_quorum(context.manifest, deals.cluster.size)
+        self._dissolve_quorum = compute_dissolve_quorum(deals.cluster.size)
         self._draft = deals.build_draft(positions)
         self._confirmations = ConfirmationCollector(deals.cluster, positions)
         self._complainers: set[int] = set()
         self._reports: dict[int, int] = {}
-        self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
+        self._quorum = compute_confirmation_quorum(deals.cluster.size)
         self._replication = cluster_round.replication = EvidenceReplication(
             context, cluster_round.placement, cluster_round.cluster_id, encode(self._draft), holders
         )

@@ -125,7 +125,7 @@ class Coordinator:
             return
         # A roster that another has overtaken cannot finish, and may not even dissolve.
         unavailable = tuple(voter for voter in voters if not context.state.is_free(voter))
-        quorum = compute_confirmation_quorum(context.manifest, len(voters))
+        quorum = compute_confirmation_quorum(len(voters))
         if len(voters) - len(unavailable) < quorum:
             context.runtime.send(lobby, CancelRoster(message.nonce, unavailable))
             return

@@ -76,7 +76,7 @@ class CollectingDeals(RoundStage):
         self._late_deal_timeout_s = min(message.deal_timeout_ms / 1000, QUIET_PERIOD_S)
         placement = cluster_round.placement
         self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
-        self._quorum = compute_confirmation_quorum(context.manifest, deals.cluster.size)
+        self._quorum = compute_confirmation_quorum(deals.cluster.size)
         self._threshold_age_s = self._last_deal_age_s = 0.0
         self._timer_age_s = inf
         self._dissolve_request: bytes | None = None

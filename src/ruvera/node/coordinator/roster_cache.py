@@ -86,7 +86,7 @@ class RosterCache:
         context, join_ids = self._context, self._list_join_ids(cluster_id)
         free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
         # With too few members left for a dissolve, a deal would only expose the dealer.
-        required_count = compute_dissolve_quorum(context.manifest, len(join_ids)) + SPARE_COUNT
+        required_count = compute_dissolve_quorum(len(join_ids)) + SPARE_COUNT
         return free_join_ids if len(free_join_ids) >= required_count else ()
 
     def has_joins(self, cluster_id: bytes, voters: Iterable[int]) -> bool:

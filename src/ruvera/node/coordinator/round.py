@@ -251,9 +251,7 @@ class Round:
         digest = compute_dissolve_digest(self.cluster_id)
         verify_member_signatures(frame.keys, digest, [frame.signature], 1)
         signatures[frame.signature.position] = frame.signature
-        if len(signatures) >= compute_dissolve_quorum(
-            self.context.manifest, len(frame.keys.signing_keys)
-        ):
+        if len(signatures) >= compute_dissolve_quorum(len(frame.keys.signing_keys)):
             proof = DissolveProof(frame.keys, tuple(signatures.values()))
             entry = ClusterAborted(self.cluster_id, proof, self.absent_voters, self.reported_voters)
             self.enter_stage(Ending(self, entry))

@@ -133,7 +133,7 @@ class Polling(RoundStage):
         if cluster is None or cluster.opening is None:
             return False
         voters = cluster.opening.voter_indexes
-        quorum = compute_dissolve_quorum(context.manifest, max(len(voters), MIN_SET_SIZE))
+        quorum = compute_dissolve_quorum(max(len(voters), MIN_SET_SIZE))
         return len(self._unreleased_voters.intersection(voters)) >= quorum
 
     def _can_resume(self) -> bool:
@@ -169,7 +169,7 @@ class Polling(RoundStage):
 
     def _can_certify(self, cluster: Cluster, count: int, idle_s: float) -> bool:
         """Return whether to certify the set that `count` members of `cluster` have confirmed."""
-        quorum = compute_confirmation_quorum(self.round.context.manifest, cluster.size)
+        quorum = compute_confirmation_quorum(cluster.size)
         if count >= quorum:
             return True
         # More releases than the tolerated liars show that a predecessor had the quorum. Repeating
@@ -188,8 +188,7 @@ class Polling(RoundStage):
             return not any(answer.has_released for answer in answers)
         member_count = median_low(answer.member_count for answer in answers)
         possible_count = member_count - sum(answer.confirmation is None for answer in answers)
-        manifest = self.round.context.manifest
-        return possible_count < compute_confirmation_quorum(manifest, member_count)
+        return possible_count < compute_confirmation_quorum(member_count)
 
     def _can_dissolve(self) -> bool:
         answers = self._answers.values()
@@ -198,7 +197,7 @@ class Polling(RoundStage):
         signer_count = len(self.round.dissolve_signatures)
         signer_count += sum(not answer.has_released for answer in answers)
         member_count = median_low(answer.member_count for answer in answers)
-        return signer_count >= compute_dissolve_quorum(self.round.context.manifest, member_count)
+        return signer_count >= compute_dissolve_quorum(member_count)
 
     def _search_draft(self) -> None:
         answers = self._answers.values()

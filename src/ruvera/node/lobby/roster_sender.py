@@ -83,7 +83,7 @@ class RosterSender:
         """Return whether `roster` depends on joins that may have left or have another seat."""
         now_s = self._runtime.get_monotonic_s()
         last_loss_s = max(self._faults.last_departure_s, self._clusters.last_lost_roster_s)
-        quorum = compute_confirmation_quorum(self._context.manifest, len(roster))
+        quorum = compute_confirmation_quorum(len(roster))
         certain_count = sum(
             voter.needs_claim_until_s <= now_s < voter.cast_s + LOBBY_TIMEOUT_S - PEER_TIMEOUT_S
             for voter in roster

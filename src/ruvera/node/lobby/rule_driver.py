@@ -179,7 +179,7 @@ class RuleDriver:
         It could not even dissolve without them. Within DEVICE_TIMEOUT_S, they answer or are
         withdrawn.
         """
-        quorum = compute_confirmation_quorum(self.context.manifest, len(voters))
+        quorum = compute_confirmation_quorum(len(voters))
         return (
             sum(not voter.ticket.is_silent for voter in voters) < quorum
             and now_s < self.rule.hold_until_s + DEVICE_TIMEOUT_S

@@ -142,7 +142,7 @@ def _has_room(manifest: Manifest, roster: list[WaitingVoter], voter: WaitingVote
         and all(member.exposure_count <= voter.exposure_count for member in roster)
         and is_balanced(member.exposure_count for member in extended)
         and sum(member.is_reliable for member in extended)
-        >= compute_confirmation_quorum(manifest, len(extended))
+        >= compute_confirmation_quorum(len(extended))
     )
 
 
@@ -213,7 +213,7 @@ def _add_unreliable_members(
     unexposed_count = sum(not voter.exposure_count for voter in roster)
     for voter in unreliable:
         size = len(roster) + 1
-        if size > MAX_CLUSTER_SIZE or compute_confirmation_quorum(manifest, size) > reliable_count:
+        if size > MAX_CLUSTER_SIZE or compute_confirmation_quorum(size) > reliable_count:
             return
         extended = [*roster, voter]
         if (
