@@ -57,3 +57,7 @@ The same fault runs to the certificate in `tests/end_to_end/test_rollback.py`, a
 
 Deleted with single-phase checkpoints, since no running election is upgraded: `tests/consensus/test_upgrade.py`, and the model's `upgrade` scenarios with their two promises. Its one test of a current
 election, that a base needs a certificate, moved to `test_false_messages.py`.
+
+Seed 733024 of `test_malicious_simulation` fails since checkpoints have one more field, most likely because the forger's random choices shift. It has no recovery, so every recovery digest is empty.
+A malicious leader of five servers commits the rejoins of only three honest ones, whose consent thereby lapses. They and the fourth, which has no data, then need the malicious vote or another recovery, which status asks for.
+The threat model allows that, but the test recovers only once. 121 other seeds with five servers pass, as do 235 on the earlier code.

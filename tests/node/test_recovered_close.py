@@ -209,3 +209,16 @@ def test_open_election_resumes_from_empty_disks_only_if_a_quorum_discards_its_co
     ceremony.resume_voting()
     assert ceremony.wait_for_leader().state.election_key == election_key
     ceremony.count_ballots(range(10), yes_count=3)
+
+
+def test_result_needs_a_quorum_of_key_directories():
+    """A server cannot start without its keys, and no recovery lowers the quorum."""
+    ceremony = Ceremony(SERVER_COUNT, close_s=40)
+    ceremony.wait_for_phase(Phase.OPEN)
+    ceremony.count_ballots(range(10), yes_count=3)
+    for host in ceremony.hosts:
+        host.crash()
+    hosts = ceremony.hosts[: QUORUM - 1]
+    recover_servers(ceremony, hosts, stale_count=0, may_discard_commits=True)
+    assert all(host.program.state.phase is Phase.OPEN for host in hosts)
+    assert not any(host.program.state.recoveries for host in hosts)
