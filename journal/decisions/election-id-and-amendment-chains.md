@@ -54,7 +54,7 @@ A grant is 54 bytes longer in a frame at most. `restoration.py`, the legacy cred
 
 ## Tests
 
-`tests/admin/test_one_code_per_member.py` is unchanged, and passed SEED_RESULT.
+`tests/admin/test_one_code_per_member.py` is unchanged, and passed seeds 1000 to 1399 before the rule about lost additions, and seeds 2000 to 2399 with it.
 
 | Test | Change |
 | --- | --- |

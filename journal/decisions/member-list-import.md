@@ -46,7 +46,15 @@ The floor is one Ed25519 key for each member: 21 µs in libsodium on this loaded
 
 A member now takes about 14 µs to parse, 1 µs for the digest, 13 µs for the code's row, 32 µs for the key and the tree, and 11 µs for the index.
 
-BENCH
+2,000,000 members of `benchmarks/generate_members.py`, alternately on three cores of a machine whose load average was 40 to 80:
+
+| | Wall | CPU | Memory of all processes |
+| --- | --- | --- | --- |
+| 0.5.0 | 125, 138 and 140 s | 195, 219 and 214 s | 778 MB |
+| Now | 87, 94 and 103 s | 206, 219 and 223 s | 244 MB |
+
+Both gave the same digest. The gain is parallelism: the CPU time did not fall, because moving rows between processes costs what the faster code saves. Keys are about 30% of it,
+so the import is still three times the floor, and the rest is Python for each row.
 
 The import's modules grew from 756 lines to 906: the guesses are gone, but the count, the batches and the temporary file are new.
 
