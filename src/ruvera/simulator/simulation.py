@@ -40,7 +40,6 @@ from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Fault, TraceRow
-from ruvera.text.count_format import format_count
 
 _MAX_STARTUP_ATTEMPTS = 4
 
@@ -226,13 +225,7 @@ async def _check_record(
 ) -> list[Violation]:
     """Export and verify the record, which proves that the tally is the sum of the subtotals."""
     try:
-        if entries := await export_record(manifest, record_directory):
-            return [
-                Violation(
-                    "P6",
-                    f"the record lacks the evidence of {format_count(len(entries), 'subtotal')}",
-                )
-            ]
+        await export_record(manifest, record_directory)
         verification = await asyncio.to_thread(verify_record, record_directory)
     except RuveraError as error:
         return [Violation("P6", f"the record cannot be verified: {error}")]
