@@ -47,15 +47,20 @@ One core of a loaded host, three runs of 20 verifications:
 | `grace_ticked` | 200 | 101 | 7,006 | 6.8 to 8.2 ms |
 
 By multiplication, four weeks on 200 servers add 80,640 entries, 51 MB and a minute of verification, and a grace of 300 s adds 150 entries, 1.1 MB and 1.2 s.
-Each tick also takes one statement from each server, and one commit, whose cost was measured only up to 25 servers. An idle simulated election, one run each:
+Each tick also takes one statement from each server, and one commit. An idle simulated election, one run each:
 
 | Servers | Messages a second, before | While open | In the grace | Result after the grace, before | Now |
 | --- | --- | --- | --- | --- | --- |
 | 5 | 55 | 56 | 67 | 0.83 s | 0.87 s |
 | 25 | 338 | 344 | 427 | 0.80 s | 0.95 s |
+| 200 | not run | 2,675 | 3,074 | not run | 0.96 s |
 
+All 200 servers together send 0.7 MB a second while open, and 3.7 MB in the grace.
 The write to the data directory each second, and to the key directory every 2 s, are gone. `downtime.py`, `witnesses.py`, `live_time.py` and `outages.py` had 735 lines;
 `ticker.py` and `ticks.py` have about 300.
+
+On real processes, a stop of all six servers from 10 s before the close until 65 s after it certified one outage and paused the grace by 68 s, including the restart.
+With the leader's clock a day off and another 90 s slow, the grace ended on the second, without an outage. Each ran once, and counted 691 ballots.
 
 ## Limits
 
