@@ -282,6 +282,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     def schedule_close(self, delay_s: float = 0) -> None:
         """Step every wall clock forward, so that the voting period ends in `delay_s`."""
         step_s = self.close_s - self.world.now_s - delay_s
+        self.time.take_sample()
         step_wall_clocks(self.world, step_s)
         self.close_s -= step_s
         now_s = self.world.wall_time_origin_s + self.world.now_s

@@ -36,7 +36,7 @@ class TimeMonitor:
         self._processes = WeakKeyDictionary()
         self._samples = []  # the true time, and the live processes
         self._late_servers = set()
-        election.world.schedule(SAMPLE_INTERVAL_S, self._take_sample)
+        election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
 
     def check_ticks(self):
         """Raise ViolationError for an outage or a live time that the samples contradict."""
@@ -79,9 +79,13 @@ class TimeMonitor:
                         "outages", f"a quorum was live at {time_s:.0f}, in an outage"
                     )
 
-    def _take_sample(self):
+    def _sample_periodically(self):
+        self._election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
+        self.take_sample()
+
+    def take_sample(self):
+        """Record the live processes. A step of the clocks needs a sample just before it."""
         world = self._election.world
-        world.schedule(SAMPLE_INTERVAL_S, self._take_sample)
         time_s, live_processes = world.wall_time_origin_s + world.now_s, []
         for host in self._election.list_honest_hosts():
             if (node := host.program) is None:
