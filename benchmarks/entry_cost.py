@@ -24,7 +24,7 @@ from benchmarks.replica_processes import wait_until
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import Lock, LogRecord
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
-from ruvera.election.closing_record import FileClosingStore
+from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.entries import ClusterOpened, SubtotalCommitted, encode_entry
 from ruvera.election.limits import compute_holder_count
 from ruvera.node.node import TallyNode
@@ -78,7 +78,7 @@ def start_node(election: TestElection, directory: Path) -> Iterator[TallyNode]:
         closing(GroupCommitStorage(database)) as storage,
         closing(LoopRuntime(SimpleNamespace(server_index=1, send=lambda *_: None))) as runtime,
     ):
-        closing_store = FileClosingStore(directory, manifest.digest)
+        closing_store = FileKeyDirectoryStore(directory, manifest.digest)
         closing_store.register_election()
         identity = election.identities[1]
         yield TallyNode(runtime, storage, manifest, election.roll, identity, closing_store)

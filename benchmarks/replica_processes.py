@@ -27,7 +27,7 @@ from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.sockets import create_listening_socket
 from ruvera.server.storage import GroupCommitStorage
 from ruvera.server.tls import create_peer_contexts
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import HOST, TestElection
 
 ROUND_TRIPS_S = (
@@ -81,7 +81,7 @@ class Worker:
                 manifest,
                 signing_key,
                 machine,
-                MemoryClosingStore(),
+                MemoryKeyDirectoryStore(),
                 relay_group_size,
             )
             self.runtime = runtime

@@ -32,7 +32,7 @@ from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.election import SimulatedDevice, step_wall_clocks
 from tests.simulation.world import START_WALL_TIME_S, Conditions, Host, World
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
 
 REGION_ROUND_TRIPS_MS = ((0, 30, 60, 90), (30, 0, 50, 70), (60, 50, 0, 40), (90, 70, 40, 0))
@@ -269,7 +269,7 @@ class Replay(World[TallyNode]):
             self.election.manifest,
             self.election.roll,
             identity,
-            MemoryClosingStore(),
+            MemoryKeyDirectoryStore(),
         )
         node.start()
         return node

@@ -94,6 +94,7 @@ Servers that denied a downtime now state every tick. Withheld reports are now dr
 | `test_tick_in_the_future_does_not_delay_the_close` | A tick replaces the reports |
 | `test_follower_that_states_an_old_pause_in_parts…` | Only that no leader is deposed; the reports that completed an outage no longer exist |
 | K21: `test_ledger_does_not_grow_with_one_servers_valid_entries` | Signed openings replace the reports, and rejected entries count too |
+| `test_nine_voters_are_told…`, `test_ledger_pages_hash_to_the_checkpoint` | An idle ledger may gain ticks, and nothing else |
 | `test_backlog_of_voters_near_close…` | Its baseline starts 1 s later, after the tick that the step of the clocks causes |
 
 **Deleted,** as tests of internals: `test_witnesses_hide_no_earlier_outage…`, `test_live_time_and_downtimes_are_stored`, and the five tests of reports in `test_closing_rules.py`, which tests of the ticks' rules replace.

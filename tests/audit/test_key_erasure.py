@@ -6,7 +6,7 @@ import signal
 import pytest
 
 from ruvera.admin.key_erasure import erase_file, find_secret_key_files
-from ruvera.election.closing_record import FileClosingStore
+from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
 from tests.audit.test_tampering import edit_lines
 from tests.audit.test_verify import run_command
@@ -20,7 +20,7 @@ NEXT_ELECTION = create_test_election(5, 10)
 def key_directory(record_writer, tmp_path):
     election = record_writer.ledger.election
     save_identity(election.identities[0], tmp_path / "keys")
-    FileClosingStore(tmp_path / "keys", election.manifest.digest).register_election()
+    FileKeyDirectoryStore(tmp_path / "keys", election.manifest.digest).register_election()
     return tmp_path / "keys"
 
 
@@ -67,7 +67,7 @@ def test_keys_of_another_running_election_are_not_erased(
         options = ("--election", tmp_path / "next", "--data", tmp_path / "data")
         assert run_command("init", "--keys", key_directory, *options).exit_code == 0
     else:
-        FileClosingStore(key_directory, digest).register_election()
+        FileKeyDirectoryStore(key_directory, digest).register_election()
     for arguments in [("--record", record_path), ("--proof", proof_path)]:
         assert digest.hex()[:16] in erase_keys(key_directory, *arguments).stderr
     assert erase_keys(key_directory, "--cancelled", stdin="y\nn\n").exit_code == 1

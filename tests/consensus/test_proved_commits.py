@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import Append, FetchReply, LockOffer, PreVoteRequest, ProvedCommit
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.serialization import encode
 from tests.consensus.test_forks import lock_one_follower
 from tests.consensus.test_lock_transfer import (
@@ -66,7 +66,7 @@ def test_cold_start_fetches_from_holders_behind_a_slow_link(large_payloads, are_
     for index, backup in backups.items():
         cluster.hosts[index].restore_disk(backup)
         if are_keys_restored:
-            cluster.closing_stores[index].record = ClosingRecord()
+            cluster.closing_stores[index].record = KeyDirectoryRecord()
     for index in holders:
         cluster.hosts[index].uplink_bytes_per_s = SLOW_BYTES_PER_S / 2
     cluster.start_servers(cluster.indexes)

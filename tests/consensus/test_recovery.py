@@ -12,7 +12,7 @@ from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, verify_server_signatures
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.entries import Recovered, compute_recovery_digest
 from tests.consensus.test_forks import list_commit_proofs
 from tests.consensus.test_store import write_record
@@ -182,7 +182,7 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
     cluster.crash_servers(cluster.indexes)
     del cluster.committed[size:]
     for index, backup in zip(survivors, backups, strict=True):
-        cluster.closing_stores[index].record = ClosingRecord()  # So that terms are reused.
+        cluster.closing_stores[index].record = KeyDirectoryRecord()  # So that terms are reused.
         cluster.hosts[index].restore_disk(backup)
     cluster.recover_servers(survivors)
     cluster.wait_until_converged(timeout_s=20)
@@ -216,7 +216,7 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
     for index, backup in enumerate(backups):
         cluster.hosts[index].restore_disk(backup)
         store = cluster.closing_stores[index]  # A recorded commit would prevent the cold start.
-        store.record = ClosingRecord(voted_term=store.record.voted_term)
+        store.record = KeyDirectoryRecord(voted_term=store.record.voted_term)
     resume_ledger(honest_servers)
     cluster.commit_payloads(3)
     cluster.world.run_for(5)
@@ -277,10 +277,10 @@ def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
 def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_another_process):
     cluster, survivors, _, checkpoint = drop_commit()
     if not is_signed_by_another_process:
-        cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
+        cluster.closing_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
     cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.world.run_for(1)
-    cluster.closing_stores[survivors[-1]].record = ClosingRecord(certificate=checkpoint)
+    cluster.closing_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
     replica = cluster.get_replica(survivors[-1])
     cluster.world.run_until(lambda: "lacks the close" in replica.describe_blocker(), 60)
     cluster.world.run_for(120)

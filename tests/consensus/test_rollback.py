@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.store import LedgerStore, initialize_storage
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.errors import InputError
 from tests.consensus.test_lock_transfer import STALL_TIMEOUT_S
 from tests.consensus.test_recovery import list_recoveries
@@ -68,7 +68,7 @@ def test_copies_of_another_servers_directory_carry_no_cold_start():
 def initialize_late(cluster, servers):
     for index in servers:
         cluster.hosts[index].wipe_disk()
-        cluster.closing_stores[index].record = ClosingRecord()
+        cluster.closing_stores[index].record = KeyDirectoryRecord()
         initialize_storage(cluster.hosts[index].disk, cluster.manifest, is_late=True)
 
 
@@ -225,7 +225,7 @@ def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it
     cluster.dropped_branch_servers = {1, 2, 3, 4}
     for index in (1, 2, 3):
         cluster.hosts[index].wipe_disk()
-        cluster.closing_stores[index].record = ClosingRecord()  # It would prevent that fetch.
+        cluster.closing_stores[index].record = KeyDirectoryRecord()  # It would prevent that fetch.
     cluster.recover_servers([1, 2, 3, 4], may_discard_commits)
     cluster.world.run_for(7)
     cluster.start_servers([0])

@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.consensus.excerpts import MAX_EXCERPT_BYTES
 from ruvera.election.checkpoint import Checkpoint, QuorumKind
-from ruvera.election.closing_record import ClosingRecord, ExcerptKind, FileClosingStore
+from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore, KeyDirectoryRecord
 from ruvera.errors import InputError
 
 ROOT_A, ROOT_B = b"a" * 32, b"b" * 32
@@ -12,7 +12,7 @@ CERTIFICATE = Checkpoint(1, 9, b"c" * 32, bytes(66), QuorumKind.MEMBERS)
 
 
 def sign_root(key_directory, root, certificate=CERTIFICATE):
-    store = FileClosingStore(key_directory, bytes(32))
+    store = FileKeyDirectoryStore(key_directory, bytes(32))
     store.register_election()
     return store.update_record(lambda record: record.sign_root(root, certificate))
 
@@ -22,13 +22,13 @@ def test_one_root_is_signed_ever_and_keeps_its_first_certificate(tmp_path):
     later_certificate = Checkpoint(7, 12, b"d" * 32, bytes(66), QuorumKind.MEMBERS)
     assert not sign_root(tmp_path, ROOT_B, later_certificate)
     assert sign_root(tmp_path, ROOT_A, later_certificate)
-    record = FileClosingStore(tmp_path, bytes(32)).read_record()
-    assert record == ClosingRecord(root=ROOT_A, certificate=CERTIFICATE)
+    record = FileKeyDirectoryStore(tmp_path, bytes(32)).read_record()
+    assert record == KeyDirectoryRecord(root=ROOT_A, certificate=CERTIFICATE)
 
 
 def test_decryption_is_write_once_across_processes_and_for_each_election(tmp_path):
     def decrypt_root(manifest_digest, root):
-        store = FileClosingStore(tmp_path, manifest_digest)
+        store = FileKeyDirectoryStore(tmp_path, manifest_digest)
         store.register_election()
         return store.update_record(lambda record: record.decrypt_root(root))
 
@@ -40,15 +40,15 @@ def test_decryption_is_write_once_across_processes_and_for_each_election(tmp_pat
 
 def test_unusable_key_directory_is_reported_at_the_start(tmp_path):
     with pytest.raises(InputError, match="needs write access"):
-        FileClosingStore(tmp_path / "missing", bytes(32)).register_election()
+        FileKeyDirectoryStore(tmp_path / "missing", bytes(32)).register_election()
     (tmp_path / f"election-{'0' * 64}.json").write_text("{")
     with pytest.raises(InputError, match="malformed"):
-        FileClosingStore(tmp_path, bytes(32)).register_election()
+        FileKeyDirectoryStore(tmp_path, bytes(32)).register_election()
 
 
 def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
-    store, data = FileClosingStore(tmp_path, bytes(32)), bytes(MAX_EXCERPT_BYTES + 2**20)
+    store, data = FileKeyDirectoryStore(tmp_path, bytes(32)), bytes(MAX_EXCERPT_BYTES + 2**20)
     store.register_election()
     store.write_excerpt(ExcerptKind.CLOSE, data)
     assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data, None]
-    assert store.read_record() == ClosingRecord()
+    assert store.read_record() == KeyDirectoryRecord()

@@ -12,7 +12,7 @@ from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.mirror_service import MirrorService
 from tests.simulation.world import START_WALL_TIME_S, World
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
 from tests.support.ledgers import add_signature, attest_subtotal, create_resumption, create_subtotal
 
@@ -63,7 +63,7 @@ class Ceremony:
             closes_at_s=START_WALL_TIME_S + close_s,
             grace_s=grace_s,
         )
-        self.closing_stores = [MemoryClosingStore() for _ in range(server_count)]
+        self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.rng = Random(f"ceremony-{seed}")
         regions = [server.region for server in self.election.manifest.servers]
         self.world = World(seed, regions, lambda *io: CeremonyServer(self, *io))

@@ -10,7 +10,7 @@ from ruvera.consensus.replica import Replica
 from ruvera.crypto.threshold import combine_decryption_shares, create_decryption_share
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_checkpoint
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.entries import ClusterAborted, DecryptionShared, ElectionClosed
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import Phase
@@ -183,7 +183,7 @@ def test_server_stores_the_root_with_a_certificate_of_the_final_total(ceremony):
 def test_servers_that_signed_another_root_prevent_a_second_close_in_every_term(ceremony):
     hosts = ceremony.list_hosts_from_leader()
     for host in hosts[:2]:
-        ceremony.closing_stores[host.index].record = ClosingRecord(root=OTHER_ROOT)
+        ceremony.closing_stores[host.index].record = KeyDirectoryRecord(root=OTHER_ROOT)
     ceremony.run_until_time(GRACE_END_S + 5)
     replace_leader(ceremony)
     ceremony.world.run_for(120)
@@ -193,7 +193,7 @@ def test_servers_that_signed_another_root_prevent_a_second_close_in_every_term(c
 
 
 def test_one_server_with_another_root_does_not_block_the_result(ceremony):
-    ceremony.closing_stores[0].record = ClosingRecord(root=OTHER_ROOT)
+    ceremony.closing_stores[0].record = KeyDirectoryRecord(root=OTHER_ROOT)
     ceremony.wait_for_phase(Phase.DECRYPTED)
     assert ceremony.closing_stores[0].record.root == OTHER_ROOT
 
@@ -236,7 +236,7 @@ def test_no_second_decryption_share_is_released(ceremony, monkeypatch):
     monkeypatch.setattr(KeyGeneration, "get_key_share", lambda _: None)
     ceremony.wait_for_phase(Phase.CLOSED)
     for store in ceremony.closing_stores[:3]:
-        store.record = ClosingRecord().decrypt_root(OTHER_ROOT)
+        store.record = KeyDirectoryRecord().decrypt_root(OTHER_ROOT)
     monkeypatch.undo()
     ceremony.world.run_for(10)
     assert {share.server for share in ceremony.list_entries(DecryptionShared)} == {3, 4}

@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.consensus.excerpts import load_excerpt
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.closing_record import ClosingRecord, ExcerptKind
+from ruvera.election.closing_record import ExcerptKind, KeyDirectoryRecord
 from ruvera.election.entries import GraceStarted
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
@@ -66,7 +66,7 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
     for store in ceremony.closing_stores:
         store.excerpts.clear()
     for host in hosts[:restored_count]:
-        ceremony.closing_stores[host.index].record = ClosingRecord()
+        ceremony.closing_stores[host.index].record = KeyDirectoryRecord()
     recover_servers(ceremony, hosts, stale_count=QUORUM, may_discard_commits=True)
     assert ceremony.get_distinct_counts() == {expected_counts}
     has_recovered = any(server.state.recoveries for server in ceremony.world.list_programs())
@@ -77,7 +77,7 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
 def test_one_key_directory_restores_the_close_to_older_logs(ceremony, restored_count):
     hosts = list_signers_first(ceremony)[:QUORUM]
     for host in hosts[:restored_count]:
-        ceremony.closing_stores[host.index].record = ClosingRecord()
+        ceremony.closing_stores[host.index].record = KeyDirectoryRecord()
     recover_servers(ceremony, hosts, stale_count=QUORUM)
     assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
 
@@ -86,7 +86,7 @@ def test_one_key_directory_restores_the_close_to_older_logs(ceremony, restored_c
 def test_upgrade_after_the_result_stores_the_close(ceremony, has_certificate):
     for host, store in zip(ceremony.hosts, ceremony.closing_stores, strict=True):
         certificate = store.record.certificate if has_certificate else None
-        store.record = ClosingRecord(root=store.record.root, certificate=certificate)
+        store.record = KeyDirectoryRecord(root=store.record.root, certificate=certificate)
         store.excerpts.clear()
         host.start()
     ceremony.world.run_for(20)
@@ -102,7 +102,7 @@ def test_server_with_only_a_signed_root_admits_no_voter_to_a_reopened_ledger():
     host, store = ceremony.hosts[0], ceremony.closing_stores[0]
     assert not host.program.clock.has_grace_expired()
     host.crash()
-    store.record = ClosingRecord(root=bytes(32))
+    store.record = KeyDirectoryRecord(root=bytes(32))
     host.start()
     ceremony.wait_until_ready()
     assert host.program.clock.has_grace_expired()

@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from ruvera.errors import InputError
-from ruvera.server.closing_store import BackgroundClosingStore
+from ruvera.server.closing_store import BackgroundKeyDirectoryStore
 
 
 def test_queued_updates_share_one_write_on_another_thread(tmp_path, monkeypatch):
@@ -21,7 +21,7 @@ def test_queued_updates_share_one_write_on_another_thread(tmp_path, monkeypatch)
 
     async def cast_votes(terms):
         results = asyncio.Queue()
-        with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+        with closing(BackgroundKeyDirectoryStore(tmp_path, bytes(32))) as store:
             for term in terms:
                 store.update_record_later(
                     lambda record, term=term: record.cast_vote(term), results.put_nowait
@@ -40,7 +40,7 @@ def test_full_key_volume_stops_the_server_with_its_cause(tmp_path, monkeypatch):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     async def cast_vote():
-        with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+        with closing(BackgroundKeyDirectoryStore(tmp_path, bytes(32))) as store:
             store.update_record_later(lambda record: record.cast_vote(1), errors.append)
 
     monkeypatch.setattr(os, "fsync", fail_fsync)
@@ -51,7 +51,7 @@ def test_full_key_volume_stops_the_server_with_its_cause(tmp_path, monkeypatch):
 
 
 def test_truncated_record_names_its_remedy(tmp_path):
-    with closing(BackgroundClosingStore(tmp_path, bytes(32))) as store:
+    with closing(BackgroundKeyDirectoryStore(tmp_path, bytes(32))) as store:
         store.register_election()
         [path] = tmp_path.iterdir()
         path.write_bytes(path.read_bytes()[:10])

@@ -25,7 +25,7 @@ from msgspec import structs
 from ruvera.cli.main import main
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint, QuorumKind
-from ruvera.election.closing_record import FileClosingStore
+from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.manifest import MANIFEST_FILE, encode_manifest
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
@@ -201,7 +201,7 @@ async def test_recover_stores_only_its_latest_waiver_consent(deployment):
 
 async def test_recover_warns_of_a_new_directory_and_of_a_close_that_it_lacks(deployment):
     options, manifest = deployment.options[0], deployment.manifest
-    store = FileClosingStore(options.key_directory, manifest.digest)
+    store = FileKeyDirectoryStore(options.key_directory, manifest.digest)
     store.update_record(
         lambda record: record.sign_root(
             bytes(32), Checkpoint(1, 9, bytes(32), b"", QuorumKind.MEMBERS)

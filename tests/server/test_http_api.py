@@ -125,7 +125,8 @@ async def test_ledger_pages_hash_to_the_checkpoint(deployment, monkeypatch, max_
     tree = MerkleTree(hash_ledger_leaf(entry.payload, entry.verdict) for entry in entries)
     assert tree.get_root(checkpoint.size) == checkpoint.root
     page = await fetch_body(deployment, "/v1/ledger?start=9999", LedgerPage)
-    assert page == LedgerPage([], len(entries), None)
+    assert (page.entries, page.next_start) == ([], None)
+    assert page.size - len(entries) in (0, 1)  # A tick may have followed.
 
 
 @pytest.mark.parametrize("server_count", [3])

@@ -35,7 +35,7 @@ from tests.simulation.privacy_monitor import PrivacyMonitor
 from tests.simulation.time_monitor import TimeMonitor
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, Host, World
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import TestElection, create_test_election
 from tests.support.questions import generate_answers
 
@@ -140,7 +140,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         monitors = (self.ledger, self.privacy, self.outcomes)
         self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.
-        self.closing_stores = [MemoryClosingStore() for _ in range(server_count)]
+        self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.devices: list[SimulatedDevice] = []
         self.sockets: list[DeviceSocket] = []
         self.fault_names: list[str] = []

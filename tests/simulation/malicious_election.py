@@ -11,7 +11,7 @@ from tests.simulation.attack_record import AttackRecord
 from tests.simulation.election import SimulatedElection
 from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.world import Disk
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.malicious_coalition import Coalition
 from tests.support.malicious_replica import Attack
 from tests.support.malicious_server import MaliciousServer, ServerAttack
@@ -96,6 +96,6 @@ class MaliciousElection(SimulatedElection):
         if index not in self.malicious_servers:
             return create_node(runtime)
         self.coalition.signing_keys[index] = self.configuration.identities[index].signing_key
-        self.closing_stores[index] = MemoryClosingStore()
+        self.closing_stores[index] = MemoryKeyDirectoryStore()
         self.attackers[index] = MaliciousServer(runtime, self.coalition, create_node)
         return self.attackers[index].node

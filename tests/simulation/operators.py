@@ -4,7 +4,7 @@ import logging
 
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.entries import encode_entry
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.violations import ViolationError
@@ -45,7 +45,7 @@ class Operators:
             logger.info("restoring the key directory of server %d", index)
             self._election.fault_names.append("restore_key_directory")
             self._election.crash_server(index)
-            self._election.closing_stores[index].record = ClosingRecord()
+            self._election.closing_stores[index].record = KeyDirectoryRecord()
             self._world.hosts[index].start()
 
     def lose_disks(self) -> None:

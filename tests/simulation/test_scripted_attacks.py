@@ -11,7 +11,7 @@ from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import QuorumKind
-from ruvera.election.closing_record import ClosingRecord
+from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.credentials import generate_credential
 from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
@@ -347,7 +347,7 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         dropped = election.branches[-1]
         # Restored disks and key directories lack those terms, so the recovery uses a lower one.
         for host, snapshot in snapshots.items():
-            election.closing_stores[host.index].record = ClosingRecord()
+            election.closing_stores[host.index].record = KeyDirectoryRecord()
             host.restore_disk(snapshot)
         election.crash_server(FIRST_LEADER)
         operators.recover_ledger()

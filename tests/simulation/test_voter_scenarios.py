@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterReassigned
+from ruvera.election.entries import ClusterReassigned, VotingTicked
 from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
@@ -53,7 +53,7 @@ def test_nine_voters_are_told_to_vote_again_and_nothing_is_stored(
     devices = election.add_devices(9)
     election.wait_for_devices(devices)
     assert {device.result.outcome for device in devices} == {Outcome.VOTE_AGAIN}
-    assert election.get_state().size == ledger_size
+    assert {type(entry) for _, entry, _ in election.ledger.entries[ledger_size:]} == {VotingTicked}
     finish_election(election)
     assert election.get_state().counts == (0, 0)
 

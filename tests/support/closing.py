@@ -3,14 +3,14 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from ruvera.election.closing_record import ClosingRecord, ExcerptKind, RecordUpdate
+from ruvera.election.closing_record import ExcerptKind, KeyDirectoryRecord, RecordUpdate
 
 
 @dataclass
-class MemoryClosingStore:
+class MemoryKeyDirectoryStore:
     """Keep one for each server, across restarts and lost disks. Reset `record` for a backup."""
 
-    record: ClosingRecord = ClosingRecord()  # noqa: RUF009
+    record: KeyDirectoryRecord = KeyDirectoryRecord()  # noqa: RUF009
     # Delays the background writes, which are otherwise immediate.
     schedule_write: Callable[[Callable[[], None]], None] | None = None
     excerpts: dict[ExcerptKind, bytes] = field(default_factory=dict)
@@ -23,7 +23,7 @@ class MemoryClosingStore:
     def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
         self.excerpts[kind] = data
 
-    def read_record(self) -> ClosingRecord:
+    def read_record(self) -> KeyDirectoryRecord:
         return self.record
 
     def update_record(self, update: RecordUpdate) -> bool:

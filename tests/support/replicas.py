@@ -15,7 +15,7 @@ from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_s
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
 from tests.simulation.world import World
-from tests.support.closing import MemoryClosingStore
+from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import TestElection, create_test_election
 from tests.support.malicious_replica import Attack, MaliciousRuntime
 
@@ -126,7 +126,7 @@ class ReplicaCluster:
         self.checkpoints: dict[Checkpoint, set[int]] = {}  # with their signers
         self.attacks: dict[int, set[Attack]] = {}  # by malicious server; set before it starts
         self.dropped_branch_servers: set[int] = set()
-        self.closing_stores = [MemoryClosingStore() for _ in self.indexes]
+        self.closing_stores = [MemoryKeyDirectoryStore() for _ in self.indexes]
         self.voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self.world: World[Server] = World(
             seed,

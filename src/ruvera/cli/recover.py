@@ -8,7 +8,7 @@ import click
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.consensus.excerpts import load_excerpt
 from ruvera.consensus.recovery import LogSummary, record_recovery_consent, verify_stored_log
-from ruvera.election.closing_record import ExcerptKind, FileClosingStore
+from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
@@ -68,7 +68,9 @@ def recover_ledger(
             "signed, so it counts as one of the malicious servers that this election tolerates "
             f"({manifest.fault_limit})."
         )
-        _report_missing_close(FileClosingStore(key_directory, manifest.digest), manifest, summary)
+        _report_missing_close(
+            FileKeyDirectoryStore(key_directory, manifest.digest), manifest, summary
+        )
         if may_discard_commits:
             click.echo(
                 f"If {manifest.quorum} operators pass --discard-unavailable-commits, the recovery "
@@ -97,7 +99,9 @@ def recover_ledger(
     )
 
 
-def _report_missing_close(store: FileClosingStore, manifest: Manifest, log: LogSummary) -> None:
+def _report_missing_close(
+    store: FileKeyDirectoryStore, manifest: Manifest, log: LogSummary
+) -> None:
     """Compare `log` with what the key directory has recorded."""
     record = store.read_record()
     if log.size < record.committed_size:

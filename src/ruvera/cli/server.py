@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from ruvera.election.closing_record import ClosingRecord, FileClosingStore
+from ruvera.election.closing_record import FileKeyDirectoryStore, KeyDirectoryRecord
 from ruvera.election.files import write_new_file
 from ruvera.errors import InputError, RuveraError
 from ruvera.server.logs import configure_logging
@@ -56,8 +56,8 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
     options = ServerOptions(election_directory, key_directory, data_directory)
     manifest = load_configuration(options).manifest
     # An initialized directory claims that the server never voted. The keys outlive a lost disk.
-    record = FileClosingStore(key_directory, manifest.digest).read_record()
-    if record != ClosingRecord():
+    record = FileKeyDirectoryStore(key_directory, manifest.digest).read_record()
+    if record != KeyDirectoryRecord():
         raise InputError(
             "this server was already initialized, and has taken part in this election; run "
             "`ruvera server`, which also recovers from an empty data directory"

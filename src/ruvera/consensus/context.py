@@ -28,7 +28,7 @@ from ruvera.consensus.suspicion import Suspicions
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, compute_checkpoint_digest
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import KeyDirectoryStore
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime, Storage
 
@@ -54,7 +54,7 @@ class ReplicaContext:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        closing_store: ClosingStore,
+        closing_store: KeyDirectoryStore,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest

@@ -61,7 +61,7 @@ from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
-from ruvera.election.closing_record import ClosingStore, ExcerptKind
+from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import MessageT, Runtime, Storage, call_periodically
 from ruvera.serialization import encode
@@ -90,7 +90,7 @@ class Replica:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        closing_store: ClosingStore,
+        closing_store: KeyDirectoryStore,
         relay_group_size: int = RELAY_GROUP_SIZE,
     ) -> None:
         self._context = context = ReplicaContext(

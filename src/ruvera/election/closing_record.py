@@ -24,7 +24,7 @@ from ruvera.election.files import (
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32, Index, Term
 
-CLOSING_RECORD_VERSION = 4
+KEY_DIRECTORY_RECORD_VERSION = 4
 DAMAGED_RECORD_REMEDY = (
     "If the file is damaged, restore it from the latest backup; do not delete it, since it records "
     "what this server has signed"
@@ -33,7 +33,7 @@ _FILE_PREFIX = "election-"
 _MAX_EXCERPT_FILE_BYTES = 8 * 2**20
 
 
-class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class KeyDirectoryRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Each method returns the record to store before the action, or None if it is forbidden.
 
     `root` is the only closing root that the server signs. `certificate` commits a ledger in which
@@ -42,7 +42,7 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     entries lack `committed_root` has been rolled back; `commit_proof` shows that commit to peers.
     """
 
-    version: int = CLOSING_RECORD_VERSION
+    version: int = KEY_DIRECTORY_RECORD_VERSION
     root: Bytes32 | None = None
     certificate: Checkpoint | None = None
     decrypted_root: Bytes32 | None = None
@@ -51,7 +51,7 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     committed_root: Bytes32 = EMPTY_ROOT
     commit_proof: bytes = b""
 
-    def record_commit(self, checkpoint: Checkpoint, proof: bytes) -> "ClosingRecord":
+    def record_commit(self, checkpoint: Checkpoint, proof: bytes) -> "KeyDirectoryRecord":
         """Store `checkpoint`'s prefix, and its term, in which this server may have cast no vote."""
         return replace(
             self,
@@ -61,22 +61,22 @@ class ClosingRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             commit_proof=proof,
         )
 
-    def cast_vote(self, term: int) -> "ClosingRecord | None":
+    def cast_vote(self, term: int) -> "KeyDirectoryRecord | None":
         """Vote in `term`, unless any process of this server has voted in it or in a later one."""
         return replace(self, voted_term=term) if term > self.voted_term else None
 
-    def sign_root(self, root: bytes, certificate: Checkpoint) -> "ClosingRecord | None":
+    def sign_root(self, root: bytes, certificate: Checkpoint) -> "KeyDirectoryRecord | None":
         """Sign `root`, and never another one. The first `certificate` is kept."""
         if not {self.root, self.decrypted_root} <= {None, root}:
             return None
         return replace(self, root=root, certificate=self.certificate or certificate)
 
-    def decrypt_root(self, root: bytes) -> "ClosingRecord | None":
+    def decrypt_root(self, root: bytes) -> "KeyDirectoryRecord | None":
         """Release the decryption share of `root`, and never of another one."""
         return replace(self, decrypted_root=root) if self.decrypted_root in (None, root) else None
 
 
-RecordUpdate = Callable[[ClosingRecord], ClosingRecord | None]
+RecordUpdate = Callable[[KeyDirectoryRecord], KeyDirectoryRecord | None]
 
 
 class ExcerptKind(StrEnum):
@@ -94,13 +94,13 @@ class ExcerptSource(Protocol):
         """Return the excerpt of `kind`, or None."""
 
 
-class ClosingStore(ExcerptSource, Protocol):
-    """The durable ClosingRecord of one server and one election."""
+class KeyDirectoryStore(ExcerptSource, Protocol):
+    """The durable KeyDirectoryRecord of one server and one election."""
 
     def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
         """Replace the excerpt of `kind`, without blocking the caller. A failure is only logged."""
 
-    def read_record(self) -> ClosingRecord:
+    def read_record(self) -> KeyDirectoryRecord:
         """Return the stored record."""
 
     def update_record(self, update: RecordUpdate) -> bool:
@@ -113,8 +113,8 @@ class ClosingStore(ExcerptSource, Protocol):
         """
 
 
-class FileClosingStore:
-    """A ClosingRecord's file in a key directory, which also marks the keys as used."""
+class FileKeyDirectoryStore:
+    """A KeyDirectoryRecord's file in a key directory, which also marks the keys as used."""
 
     def __init__(self, key_directory: Path, manifest_digest: bytes) -> None:
         self._path = key_directory / f"{_FILE_PREFIX}{manifest_digest.hex()}.json"
@@ -124,20 +124,20 @@ class FileClosingStore:
         with self._lock_for_writing():
             replace_file(self._path, encode_json_document(self.read_record()))
 
-    def read_record(self) -> ClosingRecord:
-        """Implement ClosingStore."""
+    def read_record(self) -> KeyDirectoryRecord:
+        """Implement KeyDirectoryStore."""
         if not self._path.exists():
-            return ClosingRecord()
+            return KeyDirectoryRecord()
         data = read_bounded_file(self._path, "closing record")
         try:
             return decode_versioned_json(
-                data, ClosingRecord, CLOSING_RECORD_VERSION, str(self._path)
+                data, KeyDirectoryRecord, KEY_DIRECTORY_RECORD_VERSION, str(self._path)
             )
         except InputError as error:
             raise InputError(f"{error}. {DAMAGED_RECORD_REMEDY}") from error
 
     def update_record(self, update: RecordUpdate) -> bool:
-        """Implement ClosingStore, also for several processes that share the directory."""
+        """Implement KeyDirectoryStore, also for several processes that share the directory."""
         return self.apply_updates([update])[0]
 
     def apply_updates(self, updates: Iterable[RecordUpdate]) -> list[bool]:

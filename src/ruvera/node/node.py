@@ -1,7 +1,7 @@
 """A whole tally server, assembled on an injected runtime and storage."""
 
 from ruvera.consensus.replica import Replica
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import KeyDirectoryStore
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
@@ -39,7 +39,7 @@ class TallyNode:
         manifest: Manifest,
         roll: Roll,
         identity: ServerIdentity,
-        closing_store: ClosingStore,
+        closing_store: KeyDirectoryStore,
     ) -> None:
         machine = ElectionMachine(manifest, snapshot_secret=identity.signing_key.seed)
         replica = Replica(runtime, storage, manifest, identity.signing_key, machine, closing_store)

@@ -6,15 +6,15 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ruvera.election.closing_record import ExcerptKind, FileClosingStore, RecordUpdate
+from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore, RecordUpdate
 from ruvera.errors import InputError
 from ruvera.server.fatal import call_or_abort
 
 logger = logging.getLogger(__name__)
 
 
-class BackgroundClosingStore(FileClosingStore):
-    """The ClosingStore of a server. Updates that arrive during one write share the next."""
+class BackgroundKeyDirectoryStore(FileKeyDirectoryStore):
+    """The KeyDirectoryStore of a server. Updates that arrive during one write share the next."""
 
     def __init__(self, key_directory: Path, manifest_digest: bytes) -> None:
         super().__init__(key_directory, manifest_digest)
@@ -24,13 +24,13 @@ class BackgroundClosingStore(FileClosingStore):
         self._is_closed = False
 
     def update_record_later(self, update: RecordUpdate, on_done: Callable[[bool], None]) -> None:
-        """Implement ClosingStore. A failed write aborts the process."""
+        """Implement KeyDirectoryStore. A failed write aborts the process."""
         self._queue.append((update, on_done))
         if not self._is_writing:
             self._start_write()
 
     def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
-        """Implement ClosingStore."""
+        """Implement KeyDirectoryStore."""
 
         def write_excerpt() -> None:
             try:

@@ -25,7 +25,7 @@ from ruvera.errors import InputError
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.announcements import Announcements
-from ruvera.server.closing_store import BackgroundClosingStore
+from ruvera.server.closing_store import BackgroundKeyDirectoryStore
 from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
@@ -127,7 +127,7 @@ async def start_components(
     storage = resources.enter_context(closing(GroupCommitStorage(database)))
     transport = transport_class(manifest, server_index, peer_contexts)
     runtime = resources.enter_context(closing(LoopRuntime(transport)))
-    closing_store = BackgroundClosingStore(options.key_directory, manifest.digest)
+    closing_store = BackgroundKeyDirectoryStore(options.key_directory, manifest.digest)
     resources.callback(closing_store.close)
     closing_store.register_election()
     node = TallyNode(

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import KeyDirectoryStore
 from ruvera.ledger.state import Phase
 from ruvera.ledger.ticks import MAX_GRACE_PAUSE_S, VOTING_TICK_INTERVAL_S, TimeRange
 from ruvera.node.context import NodeContext
@@ -24,7 +24,7 @@ class ElectionClock:
     """The period, as a function of the committed ledger, the live time and the majority's time."""
 
     def __init__(
-        self, context: NodeContext, closing_store: ClosingStore, exchange: StatementExchange
+        self, context: NodeContext, closing_store: KeyDirectoryStore, exchange: StatementExchange
     ) -> None:
         self._context = context
         self._time = MajorityTime(context)

@@ -5,7 +5,7 @@ from functools import partial
 from math import ceil
 
 from ruvera.election.checkpoint import is_valid_checkpoint
-from ruvera.election.closing_record import ClosingStore, ExcerptKind
+from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
 from ruvera.election.entries import (
     ElectionClosed,
     Entry,
@@ -30,7 +30,7 @@ class Closing:
         context: NodeContext,
         clock: ElectionClock,
         exchange: StatementExchange,
-        store: ClosingStore,
+        store: KeyDirectoryStore,
     ) -> None:
         self._context = context
         self._clock = clock

@@ -4,7 +4,7 @@ import logging
 
 from ruvera.crypto.threshold import create_decryption_share
 from ruvera.election.checkpoint import verify_checkpoint, verify_server_signatures
-from ruvera.election.closing_record import ClosingStore
+from ruvera.election.closing_record import KeyDirectoryStore
 from ruvera.election.entries import (
     DecryptionShared,
     ElectionClosed,
@@ -32,7 +32,7 @@ class Decryption:
     """
 
     def __init__(
-        self, context: NodeContext, key_generation: KeyGeneration, store: ClosingStore
+        self, context: NodeContext, key_generation: KeyGeneration, store: KeyDirectoryStore
     ) -> None:
         self._context = context
         self._key_generation = key_generation

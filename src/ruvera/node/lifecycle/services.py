@@ -1,7 +1,7 @@
 """The services that take an election from key generation to the result."""
 
 from ruvera.api.responses import ROLLBACK_MESSAGE
-from ruvera.election.closing_record import ClosingStore, ExcerptKind
+from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.aborts import AbortConsent
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -19,7 +19,7 @@ from ruvera.runtime import ConditionalTimer
 class Lifecycle:
     """One server's election clock, key generation, closing and decryption."""
 
-    def __init__(self, context: NodeContext, closing_store: ClosingStore) -> None:
+    def __init__(self, context: NodeContext, closing_store: KeyDirectoryStore) -> None:
         self._context = context
         self.exchange = StatementExchange(context)
         self.clock = ElectionClock(context, closing_store, self.exchange)
