@@ -126,7 +126,7 @@ async def test_ledger_pages_hash_to_the_checkpoint(deployment, monkeypatch, max_
     assert tree.get_root(checkpoint.size) == checkpoint.root
     page = await fetch_body(deployment, "/v1/ledger?start=9999", LedgerPage)
     assert (page.entries, page.next_start) == ([], None)
-    assert page.size - len(entries) in (0, 1)  # A tick may have followed.
+    assert page.total_count - len(entries) in (0, 1)  # A tick may have followed.
 
 
 @pytest.mark.parametrize("server_count", [3])
