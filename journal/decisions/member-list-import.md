@@ -56,6 +56,9 @@ A member now takes about 14 µs to parse, 1 µs for the digest, 13 µs for the c
 Both gave the same digest. The gain is parallelism: the CPU time did not fall, because moving rows between processes costs what the faster code saves. Keys are about 30% of it,
 so the import is still three times the floor, and the rest is Python for each row.
 
+10,000,000 members took 547 s, 1,084 s of CPU and 640 MB in all processes, in one run at low priority on 8 to 11 shared cores. Memory is not constant: the main process had 421 MB, about 36 bytes more for each member.
+The codes of 1,000 random members matched the roll.
+
 The import's modules grew from 756 lines to 906: the guesses are gone, but the count, the batches and the temporary file are new.
 
 Not built: SQLite for the rows, which bounds memory strictly but puts an insertion and two sorts on the main process; and indexing from the workers' rows instead of the written file, which
