@@ -164,7 +164,7 @@ def test_slow_rounds_do_not_make_the_leader_send_to_each_follower():
 
 @pytest.mark.parametrize(("entry_count", "expected_s"), [(0, 0.005), (10, 0.015), (200, 0.02)])
 def test_relay_waits_a_bounded_time_for_a_missing_acknowledgement(entry_count, expected_s):
-    context = Mock(server_index=1, manifest=Mock(server_count=4))
+    context = Mock(server_index=1, manifest=Mock(server_count=4, slot_count=1))
     relay, append = Relay(context), Mock(payloads=(b"",) * entry_count)
     relay.forward_request(RelayRequest(RelayGroup(1, (1, 2, 3), 3), (), append))
     relay.add_acknowledgement(2, AcknowledgementBatch(1, (Mock(server=2),)))
