@@ -22,6 +22,7 @@ from ruvera.serialization import Decoder, Index, Record, Signature, encode
 RoutedMessage = (
     lobby_messages.SubmitTickets
     | lobby_messages.WithdrawTicket
+    | lobby_messages.RequestExclusiveDeposit
     | lobby_messages.HandOverLapses
     | lobby_messages.CompanionsWaiting
     | lobby_messages.OldCastSeated
@@ -36,6 +37,8 @@ RoutedMessage = (
     | coordinator_messages.RosterRequest
     | coordinator_messages.RosterCopy
     | coordinator_messages.StandbyRoster
+    | coordinator_messages.AttestJoins
+    | coordinator_messages.JoinsAttested
     | evidence_messages.StoreEvidence
     | evidence_messages.EvidenceStored
     | evidence_messages.EvidenceRequest

@@ -1,7 +1,10 @@
 """Messages between gateways and coordinators."""
 
+from typing import Annotated
+
+from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
 from ruvera.protocol.frames import JoinHeader
-from ruvera.serialization import Bytes32, Index, Record
+from ruvera.serialization import Bytes32, Index, Record, Signature
 
 
 class ForwardRequest(Record, frozen=True, tag="forward_request"):
@@ -66,3 +69,18 @@ class StandbyRoster(Record, frozen=True, tag="standby_roster"):
     cluster_id: Bytes32
     start: bytes
     opening: bytes | None = None
+
+
+class AttestJoins(Record, frozen=True, tag="attest_joins"):
+    """Asks for an attestation that the current keys of `voter_indexes` signed their `headers`."""
+
+    nonce: Bytes32
+    headers: Annotated[tuple[JoinHeader, ...], CLUSTER_SIZE_LIMIT]
+    voter_indexes: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
+
+
+class JoinsAttested(Record, frozen=True, tag="joins_attested"):
+    """The sender's attestation for the ClusterOpened of `cluster_id`."""
+
+    cluster_id: Bytes32
+    signature: Signature

@@ -68,6 +68,13 @@ class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
     join_id: Bytes32
 
 
+class RequestExclusiveDeposit(Record, frozen=True, tag="request_exclusive_deposit"):
+    """Answers a ticket: its gateway should request an exclusive deposit from the device."""
+
+    voter_index: Index
+    join_id: Bytes32
+
+
 class TicketsDiscarded(Record, frozen=True, tag="tickets_discarded"):
     """Says that the sender's lobby has discarded every ticket so far, and accepts them again."""
 
