@@ -91,6 +91,7 @@ def print_figures(summary: Summary) -> None:
         "{honest_connected_without_receipt_count} connected honest devices have no receipt",
         "Latency: p50 {latency_p50_s} s, p99 {latency_p99_s} s, p99.9 {latency_p999_s} s, "
         "max {latency_max_s} s, on {connection_mode} connections",
+        "Stay until a receipt or a deposit's proof: p99 {stay_p99_s} s",
         "Device, per ballot: {device_cpu_ms_per_ballot:.1f} ms CPU, "
         "{frames_per_ballot:.1f} frames, {bytes_per_ballot:.0f} bytes",
         "Driver: lateness p99 {driver_lateness_p99_s} s, "
@@ -102,6 +103,7 @@ def print_figures(summary: Summary) -> None:
             "{busiest_server_cpu_share:.0%} of a core, {server_max_rss_mb} MB, "
             "result {grace_to_result_s} s after the grace"
         )
+        templates.append("{peer_share:.1%} of the counted ballots are in peer subtotals")
     for template in templates:
         click.echo(template.format_map(summary))
 

@@ -24,6 +24,7 @@ _PROFILE_OPTIONS = [
     ("--dropouts", "dropout_share", _SHARE, "Share of devices that vanish."),
     ("--returns", "return_share", _SHARE, "Share of vanished devices that return."),
     ("--return-delay-s", "max_return_delay_s", support.DURATION, "Longest delay of a return."),
+    ("--leavers", "leave_share", _SHARE, "Share of members who leave 3 to 60 s after the cast."),
     ("--malicious", "malicious_share", _SHARE, "Share of malicious devices."),
     ("--slow-share", "slow_share", _SHARE, "Share of devices with round trips of 1 to 3 s."),
     ("--repeaters", "repeat_share", _SHARE, "Share of voters who cast again on other devices."),

@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+from collections.abc import Coroutine
 from contextlib import suppress
 from itertools import pairwise
 
+from ruvera.client.failover import cancel_tasks
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.crypto.group import Point
@@ -24,6 +26,9 @@ from ruvera.simulator.report import DeviceRecord
 from ruvera.simulator.tasks import sleep_until
 from ruvera.simulator.workload import MIN_SLOW_RTT_MS, TraceRow, parse_choice
 
+# A member who stays this long is promised a receipt or the proof of a deposit.
+_MIN_STAY_S = 3
+_MIN_STAY_ROUND_TRIP_COUNT = 6
 _STEPS_BY_LAST_FRAME = {
     "hello": "connect",
     "roster": "join",
@@ -40,6 +45,7 @@ async def run_device(
     start_s = manifest.opens_at_s
     link = DeviceLink(row.rtt_ms / 1000, row.vanish_at)
     store = MemoryStateStore()
+    deposit_s: float | None = None
 
     def create_client() -> VoterClient:
         return VoterClient(
@@ -60,9 +66,13 @@ async def run_device(
     await sleep_until(start_s + row.arrival_s)
     lateness_s = time.time() - start_s - row.arrival_s
     with suppress(DeviceVanishedError):
-        result = await client.cast(parse_choice(row.choice))
+        cast = client.cast(parse_choice(row.choice))
+        result = await _run_until_departure(cast, link, row.leave_after_s)
     await client.close()
     has_vanished, return_s = result is None, None
+    has_left_late = row.vanish_at is None and (row.leave_after_s or 0) >= (
+        _MIN_STAY_S + _MIN_STAY_ROUND_TRIP_COUNT * link.round_trip_s
+    )
     if has_vanished and row.return_after_s is not None:
         await asyncio.sleep(row.return_after_s)
         client, return_s = create_client(), round(time.time() - start_s, 4)
@@ -81,6 +91,7 @@ async def run_device(
         commitments=[digest.hex() for digest in client.device.commitment_digests],
         reason=result.reason if result else "vanished",
         return_s=return_s,
+        deposit_s=deposit_s,
     )
     return DeviceRecord(
         history=history,
@@ -88,6 +99,7 @@ async def run_device(
         is_cold=row.reading_s is None,
         is_slow=row.rtt_ms >= MIN_SLOW_RTT_MS,
         is_cast_in_time=start_s + row.arrival_s < manifest.closes_at_s,
+        has_stayed=not has_vanished or has_left_late,
         lateness_s=lateness_s,
         is_started_after_grace=start_s + row.arrival_s + lateness_s
         >= manifest.closes_at_s + manifest.grace_s,
@@ -99,6 +111,22 @@ async def run_device(
         exposure_count=_read_exposure_count(store) if link.last_exclusion_s else 0,
         share_sample=link.share_sample,
     )
+
+
+async def _run_until_departure(
+    cast: Coroutine[None, None, CastResult], link: DeviceLink, leave_after_s: float | None
+) -> CastResult | None:
+    """Return the result of `cast`, or go silent and return None after `leave_after_s`."""
+    if leave_after_s is None:
+        return await cast
+    task = asyncio.create_task(cast)
+    try:
+        await asyncio.wait([task], timeout=leave_after_s)
+        return task.result() if task.done() else None
+    finally:
+        if not task.done():
+            link.silence_connections()
+            await cancel_tasks([task], None)
 
 
 def _read_exposure_count(store: MemoryStateStore) -> int:

@@ -84,7 +84,7 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
     counted = checker.select_counted(histories, ballots)
     close_s = manifest.closes_at_s - manifest.opens_at_s
     violations = list(checker.check_devices(histories, ballots, close_s))
-    devices = build_device_report(pool.records, pool.usages)
+    devices = build_device_report(pool.records, pool.usages, ballots)
     report = FleetReport(
         manifest_digest=manifest.digest.hex(),
         ballot_checksum=compute_ballot_checksum(

@@ -29,6 +29,7 @@ class DeviceHistory(msgspec.Struct, kw_only=True, gc=False):
     commitments: list[str]
     reason: str = ""
     return_s: float | None = None
+    deposit_s: float | None = None
 
 
 class StoredSubtotal(msgspec.Struct, gc=False):
@@ -37,6 +38,7 @@ class StoredSubtotal(msgspec.Struct, gc=False):
     cluster_id: str
     voter_indexes: list[int]
     commitments: list[str]
+    kind: str = "peer"
 
 
 class ServerResult(msgspec.Struct):

@@ -61,6 +61,8 @@ class DeviceLink:
         self.last_exclusion_s = 0.0
         # The first bytes of the encrypted shares in the latest deal.
         self.share_sample = b""
+        # A connection that was opened before the latest dropout stays open and silent.
+        self.dropout_count = 0
         self._connector = connector
         self._remaining_frame_count = (
             None
@@ -104,8 +106,13 @@ class DeviceLink:
         is_hello = next_frame is not None and _decode_tagged_frame(next_frame).tag == "hello"
         if not is_hello and "hello" not in self.frame_times_s:
             return False
-        self._remaining_frame_count = None
+        self.silence_connections()
         return True
+
+    def silence_connections(self) -> None:
+        """Keep the open sockets from being closed. The device has no further dropout."""
+        self.dropout_count += 1
+        self._remaining_frame_count = None
 
 
 class _DelayedConnection:
@@ -117,6 +124,7 @@ class _DelayedConnection:
     def __init__(self, link: DeviceLink, connection: Connection) -> None:
         self._link = link
         self._connection = connection
+        self._dropout_count = link.dropout_count
         self._is_silent = False
         self._loop = asyncio.get_running_loop()
         # Each frame with the time at which it is due. None closes the connection.
@@ -137,6 +145,7 @@ class _DelayedConnection:
         return frame
 
     async def close(self) -> None:
+        self._is_silent = self._dropout_count < self._link.dropout_count
         self._sent_frames.put_nowait(None)
 
     async def _deliver_frames(self) -> None:
@@ -154,5 +163,4 @@ class _DelayedConnection:
 
     def _check_dropout(self, next_frame: bytes | None = None) -> None:
         if self._link.consume_dropout(next_frame):
-            self._is_silent = True
             raise DeviceVanishedError

@@ -65,5 +65,6 @@ async def observe_election(
         key_generation_s=key_generation_s,
         close_to_result_s=close_to_result_s,
         grace_s=manifest.grace_s,
+        set_ballot_count=sum(len(item.voter_indexes) for item in subtotals if item.kind == "set"),
     )
     return Observation(report, subtotals)

@@ -1,7 +1,7 @@
 """Measurements of a run. Device reports of several shards merge without loss of precision."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -13,12 +13,14 @@ from ruvera.simulator.history import DeviceHistory, ServerResult
 KeyT = TypeVar("KeyT")
 
 DRIVER_LATE = "driver_late"
+DEPOSITED = "deposited"
 
 
 class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     """One device's history and measurements.
 
     `ballot` is what its receipt names, and `lateness_s` the driver's delay in starting it.
+    `has_stayed` is False for a dropout, and for a member who left before a deposit was due.
     """
 
     history: DeviceHistory
@@ -31,6 +33,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     connection_count: int
     frame_count: int
     byte_count: int
+    has_stayed: bool = True
     is_started_after_grace: bool = False
     last_exclusion_s: float = 0.0
     exposure_count: int = 0
@@ -38,7 +41,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
-    """A connected honest device that cast before the closing time and has no receipt.
+    """An honest device that deposited, or cast in time and stayed connected, without a receipt.
 
     `joined_s` is the time of its cast, or of the end of its last cluster.
     """
@@ -66,13 +69,14 @@ class ResourceSample(msgspec.Struct, array_like=True):
     is_leader: bool
 
 
-class InjectedFault(msgspec.Struct):
+class InjectedFault(msgspec.Struct, omit_defaults=True):
     """A fault with its actual targets and times."""
 
     action: str
     servers: list[int]
     start_s: float
     end_s: float
+    trustees: tuple[int, ...] = ()
 
 
 class ServerReport(msgspec.Struct, kw_only=True):
@@ -86,6 +90,7 @@ class ServerReport(msgspec.Struct, kw_only=True):
     key_generation_s: float | None
     close_to_result_s: float
     grace_s: float = 0
+    set_ballot_count: int = 0
 
 
 class DeviceReport(msgspec.Struct, kw_only=True):
@@ -109,13 +114,27 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     slow_latency_histogram: dict[int, int] = msgspec.field(default_factory=dict)
     uncounted_casts: list[UncountedCast] = msgspec.field(default_factory=list)
     unexposed_receipt_counts: dict[int, int] = msgspec.field(default_factory=dict)
+    stay_histogram: dict[int, int] = msgspec.field(default_factory=dict)
 
 
-def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsage]) -> DeviceReport:
-    """Reduce `records` to the figures that the summary needs."""
+def build_device_report(
+    records: Sequence[DeviceRecord], usages: list[WorkerUsage], counted_voters: Container[int] = ()
+) -> DeviceReport:
+    """Reduce `records` to the figures that the summary needs.
+
+    A depositor may end without its receipt, so `counted_voters` decides whether it is uncounted.
+    """
+    honest_records = [item for item in records if item.history.behavior == "honest"]
     histories = [record.history for record in records]
-    connected_records = [
-        item for item in records if item.history.behavior == "honest" and not item.history.vanished
+    connected_records = [item for item in honest_records if not item.history.vanished]
+    uncounted_records = [
+        item
+        for item in honest_records
+        if (
+            _is_uncounted(item) and not item.history.vanished
+            if item.history.deposit_s is None
+            else item.history.voter_index not in counted_voters
+        )
     ]
     connected = [record.history for record in connected_records]
     counted_records = [item for item in connected_records if item.history.outcome == "receipt"]
@@ -162,10 +181,13 @@ def build_device_report(records: Sequence[DeviceRecord], usages: list[WorkerUsag
                 max(item.history.cast_s + item.lateness_s, item.last_exclusion_s),
                 item.exposure_count,
             )
-            for item in filter(_is_uncounted, connected_records)
+            for item in uncounted_records
         ],
         unexposed_receipt_counts=dict(
             Counter(int(item.history.cast_s) for item in counted_records if not item.exposure_count)
+        ),
+        stay_histogram=dict(
+            Counter(_compute_stay_ms(item) for item in honest_records if item.has_stayed)
         ),
     )
 
@@ -196,6 +218,7 @@ def merge_device_reports(reports: Sequence[DeviceReport]) -> DeviceReport:
         slow_latency_histogram=add_counts(report.slow_latency_histogram for report in reports),
         uncounted_casts=[cast for report in reports for cast in report.uncounted_casts],
         unexposed_receipt_counts=add_counts(item.unexposed_receipt_counts for item in reports),
+        stay_histogram=add_counts(report.stay_histogram for report in reports),
     )
 
 
@@ -208,12 +231,21 @@ def add_counts(mappings: Iterable[dict[KeyT, int]]) -> dict[KeyT, int]:
 
 
 def _get_reason(record: DeviceRecord) -> str:
+    if record.history.deposit_s is not None:
+        return DEPOSITED
     is_late = record.is_started_after_grace and record.history.outcome == "closed"
     return DRIVER_LATE if is_late else record.history.reason
 
 
 def _is_uncounted(record: DeviceRecord) -> bool:
     return record.is_cast_in_time and record.history.cluster_id is None
+
+
+def _compute_stay_ms(record: DeviceRecord) -> int:
+    history = record.history
+    if history.deposit_s is not None:
+        return round(1000 * (history.deposit_s - history.cast_s))
+    return 1000 * PROMISED_ANSWER_TIME_S if history.vanished else _compute_latency_ms(record)
 
 
 def _compute_latency_ms(record: DeviceRecord) -> int:

@@ -83,8 +83,9 @@ def compute_default_close_s(
         started_s = max(started_s, row.arrival_s) + ballot_cpu_s / worker_count
         join_duration_s = _JOIN_ROUND_TRIP_COUNT * row.rtt_ms / 1000
         join_s = started_s + join_duration_s
-        if row.vanish_at is not None and row.return_after_s is not None:
-            join_s += row.return_after_s + 2 * join_duration_s
+        may_vanish = row.vanish_at is not None or row.leave_after_s is not None
+        if may_vanish and row.return_after_s is not None:
+            join_s += (row.leave_after_s or 0) + row.return_after_s + 2 * join_duration_s
         last_join_s = max(last_join_s, join_s)
     return round(last_join_s + _CLOSE_MARGIN_S * _estimate_slowdown(), 1)
 

@@ -18,7 +18,7 @@ from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError
-from ruvera.simulator.checker import Violation, check_history
+from ruvera.simulator.checker import Violation, check_history, index_ballots
 from ruvera.simulator.faults import FaultInjector
 from ruvera.simulator.history import ServerResult
 from ruvera.simulator.local_cluster import LocalCluster
@@ -196,7 +196,9 @@ class Simulation:
             *await _check_record(cluster.manifest, directory / "record", results),
             *await asyncio.to_thread(check_share_storage, pool.records, directory),
         ]
-        devices = build_device_report(pool.records, pool.usages)
+        devices = build_device_report(
+            pool.records, pool.usages, index_ballots(observation.subtotals)
+        )
         summary = write_summary(
             directory,
             devices,

@@ -73,6 +73,7 @@ def write_summary(
         **_summarize_devices(devices, receipt_count),
         "server_cpu_ms_per_ballot": None,
         "server_max_rss_mb": None,
+        "peer_share": None,
         **(_summarize_servers(servers, devices, receipt_count) if servers else {}),
         "uncounted_by_cause": count_causes(devices, servers, faults, quorum),
         "faults": () if faults is None else faults,
@@ -100,6 +101,7 @@ def _summarize_devices(devices: DeviceReport, receipt_count: int) -> Summary:
         "latency_p99_s": compute_percentile_s(latencies, 99),
         "latency_p999_s": compute_percentile_s(latencies, 99.9),
         "latency_max_s": compute_percentile_s(latencies, 100),
+        "stay_p99_s": compute_percentile_s(devices.stay_histogram, 99),
         "slow_device_latency_p99_s": compute_percentile_s(devices.slow_latency_histogram, 99),
         "device_cpu_ms_per_ballot": _divide(1000 * worker_cpu_s, receipt_count),
         "frames_per_ballot": _divide(totals["frames"], receipt_count),
@@ -129,6 +131,7 @@ def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_cou
     total_cpu_s = sum(interval.cpu_s for interval in chain.from_iterable(intervals))
     # The idle time before the first and after the last cast would understate the shares.
     start_s, end_s = devices.first_cast_s or 0, max(devices.latencies_ms, default=0) + 1
+    peer_ballot_count = servers.ballot_count - servers.set_ballot_count
     shares, leader_share = compute_cpu_shares(servers, start_s, end_s)
     return {
         "server_cpu_ms_per_ballot": _divide(1000 * total_cpu_s, receipt_count),
@@ -139,6 +142,7 @@ def _summarize_servers(servers: ServerReport, devices: DeviceReport, receipt_cou
         "busiest_server_cpu_share": max(shares),
         "leader_cpu_share": leader_share,
         "stored_ballot_count": servers.ballot_count,
+        "peer_share": _divide(peer_ballot_count, servers.ballot_count, digit_count=5),
         "mean_subtotal_size": _divide(servers.ballot_count, servers.subtotal_count),
         "key_generation_s": servers.key_generation_s and round(servers.key_generation_s, 2),
         "close_to_result_s": round(servers.close_to_result_s, 2),
@@ -194,5 +198,5 @@ def _write_latency_series(path: Path, devices: DeviceReport) -> None:
             writer.writerow([second, latencies.total(), receipt_count, *percentiles])
 
 
-def _divide(numerator: float, denominator: float) -> float:
-    return round(numerator / denominator, 3) if denominator > 0 else 0.0
+def _divide(numerator: float, denominator: float, digit_count: int = 3) -> float:
+    return round(numerator / denominator, digit_count) if denominator > 0 else 0.0

@@ -30,6 +30,7 @@ _BURST_SIGMA = 0.33
 _MALICIOUS_BEHAVIORS: tuple[Behavior, ...] = ("invalid_ballot", "bad_shares", "bad_partial_sum")
 _MEAN_REPEAT_INTERVAL_S = 0.5
 _MAX_SLOW_RTT_MS = 3000
+_MIN_LEAVE_AFTER_S, _MAX_LEAVE_AFTER_S = 3, 60
 _MEDIAN_READING_S = 15
 # One member in 100 reads for over a minute.
 _READING_SIGMA = 0.6
@@ -59,6 +60,7 @@ class TrafficProfile:
     repeat_share: float = 0.0005
     repeat_count: int = 20
     slow_share: float = 0.0
+    leave_share: float = 0.0
     is_cold: bool = False
 
 
@@ -96,7 +98,9 @@ def generate_trace(
             rows.extend(_generate_repeats(row, end_s, profile, rng))
     rows.sort(key=lambda row: row.arrival_s)
     # Drawn last, so that a seed gives the same devices with cold and with open connections.
-    return rows if profile.is_cold else [_add_reading_time(row, rng) for row in rows]
+    reading_rows = [_add_reading_time(row, rng) for row in rows]
+    rows = rows if profile.is_cold else reading_rows
+    return [_add_departure(row, profile, rng) for row in rows] if profile.leave_share else rows
 
 
 def generate_row(
@@ -137,6 +141,14 @@ def _draw_rtt_ms(profile: TrafficProfile, rng: Random) -> int:
 def _add_reading_time(row: TraceRow, rng: Random) -> TraceRow:
     reading_s = _MEDIAN_READING_S * rng.lognormvariate(0, _READING_SIGMA)
     return msgspec.structs.replace(row, reading_s=round(reading_s, 2))
+
+
+def _add_departure(row: TraceRow, profile: TrafficProfile, rng: Random) -> TraceRow:
+    if rng.random() >= profile.leave_share:
+        return row
+    # Log-uniform, so that half of these members leave within 13 s.
+    leave_after_s = _MIN_LEAVE_AFTER_S * (_MAX_LEAVE_AFTER_S / _MIN_LEAVE_AFTER_S) ** rng.random()
+    return msgspec.structs.replace(row, leave_after_s=round(leave_after_s, 2))
 
 
 def _generate_arrivals(steps: Sequence[RateStep], rng: Random) -> Iterator[float]:

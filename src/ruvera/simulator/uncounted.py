@@ -12,6 +12,7 @@ from statistics import median
 from ruvera.election.exposure import compute_exposure_weight
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from ruvera.simulator.report import (
+    DEPOSITED,
     DRIVER_LATE,
     DeviceReport,
     InjectedFault,
@@ -49,11 +50,14 @@ def count_causes(
         faults = _infer_faults(servers) if faults is None else faults
         outages = _limit_outages(outages, faults, len(servers.samples) - quorum)
     waiting_counts = _count_waiting_voters(devices.uncounted_casts)
+    depositors = {cast.voter_index for cast in devices.uncounted_casts if cast.reason == DEPOSITED}
     causes = Counter[str]()
     for cast in devices.uncounted_casts:
         cause, is_proved = cast.reason, True
         if cause == "too_few_voters":
             is_proved = _lacks_voters(cast, devices, waiting_counts)
+        elif cause == DEPOSITED and len(depositors) < PROMISED_MIN_SET_SIZE:
+            cause = "too_few_voters"
         elif cause == "exposed":
             is_proved = cast.exposure_count >= _PROMISED_AUTOMATIC_SUM_COUNT
         elif cause == "no_receipt" and any(start <= cast.finish_s <= end for start, end in outages):

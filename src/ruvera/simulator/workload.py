@@ -28,7 +28,7 @@ RowT = TypeVar("RowT", bound=msgspec.Struct)
 
 _KEYWORDS = {"behavior": get_args(Behavior), "action": get_args(Action)}
 _TEXT_COLUMNS = ("target", "host")
-_OPTIONAL_COLUMNS = ("reading_s",)
+_OPTIONAL_COLUMNS = ("reading_s", "leave_after_s")
 _ANSWER_PATTERN = re.compile(r" *([0-9]{1,3} *(\+ *[0-9]{1,3} *)*)?")
 
 
@@ -44,6 +44,7 @@ class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
     return_after_s: Seconds | None = None
     behavior: Behavior = "honest"
     reading_s: Seconds | None = None
+    leave_after_s: Seconds | None = None
 
     @property
     def start_s(self) -> float:
@@ -52,7 +53,7 @@ class TraceRow(msgspec.Struct, frozen=True, gc=False, kw_only=True):
 
 
 class Fault(msgspec.Struct, frozen=True):
-    """One server fault. The fields are the columns of faults.csv, in order."""
+    """One fault of servers or of a trustee. The fields are the columns of faults.csv, in order."""
 
     at_s: Seconds
     duration_s: Seconds
@@ -60,9 +61,10 @@ class Fault(msgspec.Struct, frozen=True):
     target: str
 
     def __post_init__(self) -> None:
-        if not re.fullmatch(r"leader|(server|region|random):[0-9]{1,6}", self.target):
+        if not re.fullmatch(r"leader|(server|region|random|trustee):[0-9]{1,6}", self.target):
             raise ValueError(
-                f"target must be server:N, region:N, leader or random:K, not {self.target!r}"
+                "target must be server:N, region:N, leader, random:K or trustee:N, "
+                f"not {self.target!r}"
             )
 
     def parse_target(self) -> tuple[str, int]:
@@ -109,8 +111,8 @@ def read_trace(path: Path, shard: Shard = WHOLE_TRACE) -> dict[int, TraceRow]:
     return dict(read_rows(path, TraceRow, shard))
 
 
-def read_faults(path: Path, server_count: int) -> list[Fault]:
-    """Return the faults in `path`, after checking each target against `server_count`."""
+def read_faults(path: Path, server_count: int, trustee_count: int = 0) -> list[Fault]:
+    """Return the faults in `path`, after checking that each target exists."""
     valid_numbers = {
         "leader": range(1),
         "server": range(server_count),
@@ -120,7 +122,11 @@ def read_faults(path: Path, server_count: int) -> list[Fault]:
     faults = [fault for _, fault in read_rows(path, Fault)]
     for fault in faults:
         kind, number = fault.parse_target()
-        if number not in (numbers := valid_numbers[kind]):
+        if kind == "trustee" and number >= trustee_count:
+            raise InputError(
+                f"{path}: target {fault.target} is out of range; --trustees is {trustee_count}"
+            )
+        if kind != "trustee" and number not in (numbers := valid_numbers[kind]):
             raise InputError(
                 f"{path}: target {fault.target} is out of range; with {server_count} servers "
                 f"the number must be from {numbers[0]} to {numbers[-1]}"
