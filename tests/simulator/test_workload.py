@@ -31,7 +31,7 @@ def test_shards_partition_a_written_trace(tmp_path):
     rows, path = generate_rows("6000:2", dropout_share=0.5), tmp_path / "trace.csv"
     with path.open("w") as file:
         write_rows(file, TraceRow, rows)
-    assert path.read_text().startswith(f"{TRACE_HEADER.strip()},reading_s\n")
+    assert path.read_text().startswith(f"{TRACE_HEADER.strip()},reading_s,leave_after_s\n")
     shards = [read_trace(path, parse_shard(f"{index}/3")) for index in range(3)]
     assert sorted(item for shard in shards for item in shard.items()) == list(enumerate(rows))
 
