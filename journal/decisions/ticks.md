@@ -101,3 +101,4 @@ Servers that denied a downtime now state every tick. Withheld reports are now dr
 
 **New:** `tests/simulation/time_monitor.py` compares ticks, outages and admission with sampled liveness at the end of every simulated election, and `test_planted_time_bugs.py` plants four bugs.
 The simulation skips to the close by stepping all clocks, so it hides that gap from its servers.
+With that monitor, 182 fresh seeds ran without a failure, which is too few to compare with the earlier rate of about 1 in 450.
