@@ -13,4 +13,5 @@ We read each trace briefly, so the resemblances are not established causes. No f
 | 7400307 | No | 44 | An aborted cluster and two outages left time for one roster. | K23 |
 | 7400533 | No | 1 | A last roster of 30 left five waiting voters. | |
 
-**Test.** `tests/simulation/test_failing_seeds.py` runs the two seeds that resemble nothing known, as expected failures.
+**Test.** At f6776e8, `tests/simulation/test_failing_seeds.py` ran the two seeds that resemble nothing known, as expected failures. The formats of 0.6.0 shifted
+their events, so both pass without any fix, and that file is deleted. The bug is open and has no test.

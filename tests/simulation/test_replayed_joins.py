@@ -27,6 +27,7 @@ from ruvera.protocol.frames import (
 )
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
+from ruvera.simulator.behaviors import BadSharesDevice
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice
@@ -228,6 +229,8 @@ def test_waiting_voter_is_seated_with_its_current_presence_proof(election):
 
 def test_dissolve_restarts_only_the_penalty_of_the_reported_dealer(election, monkeypatch):
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
+    # A cluster with few victims finishes without a dissolve.
+    monkeypatch.setattr(BadSharesDevice, "_draw_victim_count", lambda _, max_count: max_count)
     voters = (VOTER, VOTER + 1)
     for _ in range(MAX_ABSENCE_COUNT):
         invent_cluster(election, voters, absent_voters=voters, reported_voters=voters)

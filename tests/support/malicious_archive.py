@@ -49,11 +49,15 @@ class Branch:
             self.pairs.append(pair)
             self.tree.append(hash_ledger_leaf(*pair))
 
-    def append_payloads(self, manifest: Manifest, payloads: Iterable[bytes]) -> None:
-        """Append `payloads` with the verdicts that an honest server computes."""
+    def build_machine(self, manifest: Manifest) -> ElectionMachine:
         machine = ElectionMachine(manifest)
         for pair in self.pairs:
             machine.append(*pair)
+        return machine
+
+    def append_payloads(self, manifest: Manifest, payloads: Iterable[bytes]) -> None:
+        """Append `payloads` with the verdicts that an honest server computes."""
+        machine = self.build_machine(manifest)
         self.append_pairs(
             (payload, machine.append(payload, get_root=self.tree.get_root)) for payload in payloads
         )

@@ -37,10 +37,13 @@ class BadSharesDevice(Device):
     ) -> tuple[bytes, list[Opening]]:
         commitments, shares = super()._split_ballot(exchange, remainder)
         other_indexes = [index for index in range(len(shares)) if index != exchange.position - 1]
-        victim_count = self._rng.choice([1, len(other_indexes) // 3, len(other_indexes)])
+        victim_count = self._draw_victim_count(len(other_indexes))
         for index in self._rng.sample(other_indexes, victim_count):
             shares[index] = _add_forged_votes(shares[index])
         return commitments, shares
+
+    def _draw_victim_count(self, max_count: int) -> int:
+        return self._rng.choice([1, max_count // 3, max_count])
 
 
 class BadPartialSumDevice(Device):
