@@ -25,6 +25,7 @@ def get_state_fields(state):
     return vars(state) | {
         "turnout": state.turnout.ballot_counts,
         "amendments": state.amendments.entries,
+        "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
         "exposures": vars(state.exposures),
         "failed_reservations": vars(state.failed_reservations),
         "_absences": vars(state._absences),

@@ -13,9 +13,16 @@ from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.decision_rules import Rules
 from ruvera.election.electorate import Electorate
 from ruvera.election.identity import ServerIdentity, generate_identity
-from ruvera.election.manifest import DEFAULT_GRACE_S, MANIFEST_FILE, Manifest, encode_manifest
+from ruvera.election.manifest import (
+    DEFAULT_GRACE_S,
+    MANIFEST_FILE,
+    Manifest,
+    compute_min_trustee_threshold,
+    encode_manifest,
+)
 from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE, Roll
+from ruvera.election.trustee_identity import TrusteeIdentity, generate_trustee_identity
 
 ELECTION_ID = Random("election-id").randbytes(16)
 HOST = "127.0.0.1"
@@ -33,6 +40,7 @@ class TestElection:
     roll: Roll
     identities: tuple[ServerIdentity, ...]
     credentials: tuple[Credential, ...]
+    trustee_identities: tuple[TrusteeIdentity, ...] = ()
 
     @property
     def electorate(self) -> Electorate:
@@ -58,6 +66,8 @@ def create_test_election(
     grace_s: float = DEFAULT_GRACE_S,
     fault_limit: int | None = None,
     questions: Sequence[Question] = (),
+    trustee_count: int = 0,
+    trustee_threshold: int | None = None,
 ) -> TestElection:
     """Return an election that depends only on the arguments. Server i is in region i mod 4.
 
@@ -82,6 +92,9 @@ def create_test_election(
         options=tuple(f"Option {index}" for index in range(option_count)),
         rules=rules or Rules(),
     )
+    trustees = tuple(generate_trustee_identity(rng) for _ in range(trustee_count))
+    if trustee_threshold is None:
+        trustee_threshold = compute_min_trustee_threshold(trustee_count) if trustees else 0
     manifest = Manifest(
         election_id=ELECTION_ID,
         questions=tuple(questions) or (question,),
@@ -94,8 +107,12 @@ def create_test_election(
         region_names=REGION_NAMES[:server_count],
         servers=servers,
         malicious_server_count=fault_limit,
+        trustees=tuple(
+            item.build_trustee_info(f"trustee-{index}") for index, item in enumerate(trustees)
+        ),
+        trustee_threshold=trustee_threshold,
     )
-    return TestElection(manifest, roll, identities, credentials)
+    return TestElection(manifest, roll, identities, credentials, trustees)
 
 
 def replace_question(manifest: Manifest, **changes) -> Manifest:

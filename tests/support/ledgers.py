@@ -52,7 +52,13 @@ def add_signature(
     entry: entries.SignedEntry,
     server_index: int,
 ) -> entries.SignedEntry:
-    """Return `entry` signed by `server_index`."""
+    """Return `entry` signed by `server_index`. With trustees, an opening gets attestations."""
+    manifest = election.manifest
+    if manifest.trustees and isinstance(entry, entries.ClusterOpened) and not entry.attestations:
+        fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
+        digest = entries.compute_opening_digest(manifest.digest, *fields)
+        attestations = sign_as_servers(election, digest, range(manifest.fault_limit + 1))
+        entry = replace(entry, attestations=attestations)
     digest = entries.compute_entry_digest(election.manifest.digest, entry)
     return replace(entry, signature=election.identities[server_index].signing_key.sign(digest))
 

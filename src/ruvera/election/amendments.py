@@ -43,6 +43,7 @@ class AmendmentRejection(StrEnum):
     ALREADY_REVOKED = "already_revoked"
     VOTER_COUNTED = "voter_counted"
     VOTER_RESERVED = "voter_reserved"
+    VOTER_DEPOSITED = "voter_deposited"
 
 
 class Amended(Record, frozen=True, tag="amended"):
@@ -215,6 +216,11 @@ class AmendmentLog:
         history = self.get_history(voter_index)
         return bool(history[-1].public_key) if history else voter_index < self.manifest.roll_size
 
+    def get_granted_key(self, voter_index: int) -> bytes:
+        """Return the voter's current key if an amendment granted it, and otherwise no bytes."""
+        history = self.get_history(voter_index)
+        return history[-1].public_key if history else b""
+
     def find_conflict(self, amendment: Amended) -> AmendmentRejection | None:
         """Return why `amendment` cannot follow the accepted ones, if it cannot."""
         kind, voter_index = amendment.kind, amendment.voter_index
@@ -275,12 +281,14 @@ class AmendableState(Protocol):
 
     def get_reserving_cluster(self, voter_index: int) -> bytes | None: ...
 
+    def has_deposit(self, voter_index: int) -> bool: ...
+
 
 def judge_amendment(state: AmendableState, amendment: Amended) -> AmendmentRejection | None:
     """Return why `state` rejects `amendment`, or None. Raise VerificationError for a forgery.
 
-    A voter's key cannot change from the reservation on. So the key that is current once a cluster
-    is open is the one that its attesters and every later audit check.
+    A voter's key cannot change from the reservation or the deposit on. So the key that is current
+    once a cluster or a set is open is the one that its attesters and every later audit check.
     """
     verify_amendment(state.amendments.manifest, amendment)
     if conflict := state.amendments.find_conflict(amendment):
@@ -291,6 +299,8 @@ def judge_amendment(state: AmendableState, amendment: Amended) -> AmendmentRejec
         return None
     if state.get_receipt_index(amendment.voter_index) is not None:
         return AmendmentRejection.VOTER_COUNTED
+    if state.has_deposit(amendment.voter_index):
+        return AmendmentRejection.VOTER_DEPOSITED
     if state.get_reserving_cluster(amendment.voter_index) is not None:
         return AmendmentRejection.VOTER_RESERVED
     return None

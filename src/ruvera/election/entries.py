@@ -1,5 +1,6 @@
 """The entries of the ledger, their verdicts and their encoding."""
 
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import Annotated, get_args
 
@@ -15,6 +16,13 @@ from ruvera.election.checkpoint import (
     verify_server_signature,
 )
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
+from ruvera.election.deposit_entries import (
+    DepositConflict,
+    DepositEntry,
+    DepositsAbandoned,
+    SetOpened,
+)
+from ruvera.election.limits import MAX_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Term, encode
@@ -104,7 +112,8 @@ class ElectionOpened(Record, frozen=True, tag="election_opened"):
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     """Reserves the free voters among `voter_indexes`. The verdict lists the others.
 
-    `lobby` formed the roster; None means the coordinator, who signs the entry.
+    `lobby` formed the roster; None means the coordinator, who signs the entry. With trustees,
+    `attestations` state that each voter's roll key, or one of `granted_keys`, signed its join.
     """
 
     cluster_id: Bytes32
@@ -113,6 +122,8 @@ class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     holders: tuple[Index, ...]
     lobby: Index | None = None
     signature: bytes = b""
+    granted_keys: Annotated[tuple[Bytes32, ...], CLUSTER_SIZE_LIMIT] = ()
+    attestations: Statements = ()
 
 
 class ClusterReassigned(Record, frozen=True, tag="cluster_reassigned"):
@@ -125,10 +136,10 @@ class ClusterReassigned(Record, frozen=True, tag="cluster_reassigned"):
 
 
 class Subtotal(Record, frozen=True):
-    """The encrypted sum of the ballots of `voter_indexes`."""
+    """The encrypted sum of the ballots of `voter_indexes`. A set's `cluster_id` is its set ID."""
 
     cluster_id: Bytes32
-    voter_indexes: VoterIndexes
+    voter_indexes: Annotated[tuple[Index, ...], msgspec.Meta(max_length=MAX_SET_SIZE)]
     commitment_digests: bytes
     ciphertexts: bytes
     draft_digest: Bytes32
@@ -270,6 +281,7 @@ Entry = (
     | GraceEnded
     | ElectionClosed
     | DecryptionShared
+    | DepositEntry
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested
@@ -283,6 +295,8 @@ JointEntry = (
     | GraceEnded
     | OfficerWaived
     | ElectionClosed
+    | SetOpened
+    | DepositsAbandoned
 )
 
 
@@ -309,18 +323,20 @@ class Rejection(StrEnum):
     AWAITING_RECOVERY = "awaiting_recovery"
     NO_CONTRADICTION = "no_contradiction"
     RETIRED = "retired"
+    DEPOSIT_NOT_PENDING = "deposit_not_pending"
 
 
 class Verdict(Record, frozen=True):
     """The state machine's decision on one entry.
 
     `unreserved_voters` applies to ClusterOpened. `is_dissolved` applies to ClusterAborted, and
-    is true if its dissolve proof is valid.
+    is true if its dissolve proof is valid. `conflicts` applies to DepositsRecorded.
     """
 
     rejection: str | None = None
     unreserved_voters: VoterIndexes = ()
     is_dissolved: bool = False
+    conflicts: tuple[DepositConflict, ...] = ()
 
     @property
     def is_accepted(self) -> bool:
@@ -362,8 +378,8 @@ def try_decode_entry(payload: bytes) -> Entry | None:
 
 
 def encode_verdict(verdict: Verdict) -> bytes:
-    """Return the canonical encoding of `verdict`."""
-    return encode(verdict)
+    """Return the canonical encoding of `verdict`, which omits empty `conflicts`."""
+    return encode(verdict if verdict.conflicts else msgspec.structs.astuple(verdict)[:-1])
 
 
 def decode_verdict(data: bytes) -> Verdict:
@@ -383,6 +399,17 @@ def compute_subtotal_digest(
     return hash_fields(
         "subtotal", manifest_digest, encode(subtotal), completion_digest, prefix_digest
     )
+
+
+def compute_opening_digest(
+    manifest_digest: bytes,
+    cluster_id: bytes,
+    voter_indexes: Sequence[int],
+    granted_keys: Sequence[bytes],
+) -> bytes:
+    """Return the message that a server signs after it verified the joins of a cluster's roster."""
+    fields = (cluster_id, encode(voter_indexes), b"".join(granted_keys))
+    return hash_fields("cluster-opening", manifest_digest, *fields)
 
 
 def compute_dealing_digest(manifest_digest: bytes, dealer: int, dealing: Dealing) -> bytes:

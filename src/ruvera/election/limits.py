@@ -3,7 +3,9 @@
 from collections import Counter
 from math import ceil
 
-from ruvera.crypto.group import POINT_SIZE
+from ruvera.crypto.ballot import compute_ballot_sizes
+from ruvera.crypto.group import POINT_SIZE, SCALAR_SIZE
+from ruvera.crypto.hashing import DIGEST_SIZE
 from ruvera.election.manifest import Manifest
 
 MIN_SET_SIZE = 10
@@ -13,6 +15,16 @@ MIN_ACCOMPLICE_COUNT = 4
 # The bytes by which a subtotal names each ballot, which every server receives. A digest only
 # tells one voter's ballots apart, so it needs no collision resistance.
 COMMITMENT_DIGEST_SIZE = 16
+# A set has at most half of this many exclusive deposits, and as many fallback deposits.
+MAX_SET_SIZE = 1000
+MAX_DEPOSIT_BATCH_SIZE = 50
+MAX_EVIDENCE_BYTES = 4 * 2**20
+# With trustees, the clusters that may reserve one voter.
+MAX_RESERVATION_COUNT = 3
+# Bounds the join header, keys, signature and framing of one deposit or trustee in a set's evidence.
+_EVIDENCE_OVERHEAD_BYTES = 640
+# An encoded voter index and a commitment digest.
+_SUBTOTAL_BYTES_PER_VOTER = 5 + COMMITMENT_DIGEST_SIZE
 
 
 def compute_threshold(member_count: int) -> int:
@@ -35,7 +47,30 @@ def compute_confirmation_quorum(member_count: int) -> int:
 
 def compute_max_subtotal_bytes(manifest: Manifest) -> int:
     """Return the limit of a subtotal's ledger entry, which has two points for each slot."""
-    return 8192 + 2 * POINT_SIZE * manifest.slot_count
+    set_bytes = _SUBTOTAL_BYTES_PER_VOTER * MAX_SET_SIZE if manifest.trustees else 0
+    return 8192 + set_bytes + 2 * POINT_SIZE * manifest.slot_count
+
+
+def compute_max_deposits_per_kind(manifest: Manifest) -> int:
+    """Return how many exclusive deposits a set may have, and how many fallback deposits."""
+    layout, trustee_count = manifest.layout, manifest.trustee_count
+    deposit_bytes = (
+        sum(compute_ballot_sizes(layout.constraints))
+        + POINT_SIZE * manifest.release_threshold
+        + DIGEST_SIZE * trustee_count
+        + _EVIDENCE_OVERHEAD_BYTES
+    )
+    trustee_bytes = SCALAR_SIZE * (layout.witness_size + 1) + _EVIDENCE_OVERHEAD_BYTES
+    fitting_count = (MAX_EVIDENCE_BYTES - trustee_count * trustee_bytes) // deposit_bytes
+    return min(MAX_SET_SIZE, fitting_count) // 2
+
+
+def compute_max_deposit_rate(manifest: Manifest) -> float:
+    """Return the deposits a second that all gateways together request: 300 for a yes/no ballot.
+
+    A trustee's work for one deposit is about proportional to the witness size plus 3.
+    """
+    return 1200 / (manifest.layout.witness_size + 3)
 
 
 def compute_attester_count(manifest: Manifest) -> int:

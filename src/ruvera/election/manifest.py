@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from ruvera.crypto.group import IDENTITY, Point
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.ballot_layout import BallotLayout
 from ruvera.election.credentials import Credential
@@ -18,7 +19,7 @@ from ruvera.election.files import (
     read_bounded_file,
 )
 from ruvera.election.question import Question
-from ruvera.errors import InputError
+from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32
 
 MANIFEST_VERSION = 4
@@ -26,6 +27,7 @@ MANIFEST_FILE = "manifest.json"
 MAX_SLOT_COUNT = 128
 MAX_OPTION_COUNT = MAX_SLOT_COUNT + 1
 MAX_SERVER_COUNT = 1000
+MAX_TRUSTEE_COUNT = 15
 MAX_ROLL_SIZE = 2**24
 ROLL_HASH_SIZE = 16
 ELECTION_ID_SIZE = 16
@@ -60,12 +62,21 @@ class ServerInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     certificate: str
 
 
+class TrusteeInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """One trustee's public keys. `exchange_key` is a secp256k1 point."""
+
+    name: str
+    signing_key: Bytes32
+    exchange_key: bytes
+
+
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
     """Everything that devices, servers and auditors agree on. Times are Unix seconds.
 
     `election_id` is the roll's. `case_sensitive_ids` tells how members' IDs are compared.
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     `browser_url` is the template of the servers' URLs for browsers, or empty if it is unknown.
+    `trustee_threshold` of the `trustees` confirm each set. Without trustees, the file omits both.
     """
 
     version: int = MANIFEST_VERSION
@@ -87,10 +98,14 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     requires_browser_certificates: bool = False
     region_names: tuple[str, ...]
     servers: tuple[ServerInfo, ...]
+    trustees: tuple[TrusteeInfo, ...] = ()
+    trustee_threshold: int = 0
 
     def __post_init__(self) -> None:
         validate_slot_count(self.questions)
         _validate_servers(self.servers, len(self.region_names))
+        if self.trustees or self.trustee_threshold:
+            _validate_trustees(self.trustees, self.trustee_threshold, self.servers)
         if not self.opens_at_s < self.closes_at_s:
             raise InputError(
                 f"closes_at_s {self.closes_at_s} is not after opens_at_s {self.opens_at_s}"
@@ -168,6 +183,16 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
             return min(4, (self.server_count - 1) // 4)
         return self.malicious_server_count
 
+    @property
+    def trustee_count(self) -> int:
+        """`s`: the number of trustees."""
+        return len(self.trustees)
+
+    @property
+    def release_threshold(self) -> int:
+        """`k`: the trustees whose shares open a deposit or a set. Any two thresholds share them."""
+        return 2 * self.trustee_threshold - len(self.trustees)
+
     def derive_voter_key(self, credential: Credential) -> SigningKey:
         """Return the key of `credential` in this election."""
         return credential.derive_signing_key(self.election_id)
@@ -180,7 +205,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
-    return encode_json_document(manifest)
+    document = msgspec.to_builtins(manifest)
+    if not manifest.trustees:
+        del document["trustees"], document["trustee_threshold"]
+    return encode_json_document(document)
 
 
 def decode_manifest(data: bytes) -> Manifest:
@@ -221,6 +249,45 @@ def validate_server_name(name: str) -> None:
             f"server name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores, "
             "and start with a letter or digit"
         )
+
+
+def compute_min_trustee_threshold(trustee_count: int) -> int:
+    """Return the lowest threshold at which no single trustee can open a deposit."""
+    return (trustee_count + 3) // 2
+
+
+def _validate_trustees(
+    trustees: tuple[TrusteeInfo, ...], threshold: int, servers: tuple[ServerInfo, ...]
+) -> None:
+    count = len(trustees)
+    if not 2 <= count <= MAX_TRUSTEE_COUNT:
+        raise InputError(f"an election needs 2 to {MAX_TRUSTEE_COUNT} trustees, got {count}")
+    if not (min_threshold := compute_min_trustee_threshold(count)) <= threshold <= count:
+        raise InputError(
+            f"trustee_threshold is {threshold}; {count} trustees need {min_threshold} to {count}"
+        )
+    owners: dict[str | bytes, str] = {
+        key: f"server {item.name}"
+        for item in servers
+        for key in (item.signing_key, item.exchange_key)
+    }
+    for trustee in trustees:
+        if not trustee.name.strip() or not trustee.name.isprintable():
+            raise InputError(f"trustee name {trustee.name!r} must be one line of printable text")
+        try:
+            if Point.decode(trustee.exchange_key) == IDENTITY:
+                raise VerificationError("it is the identity element")
+        except VerificationError as error:
+            raise InputError(
+                f"trustee {trustee.name} has an invalid exchange_key: {error}"
+            ) from error
+        for field_name in ("name", "signing_key", "exchange_key"):
+            value = getattr(trustee, field_name)
+            if value in owners:
+                raise InputError(
+                    f"{owners[value]} and trustee {trustee.name} have the same {field_name}"
+                )
+            owners[value] = f"trustee {trustee.name}"
 
 
 def _validate_servers(servers: tuple[ServerInfo, ...], region_count: int) -> None:

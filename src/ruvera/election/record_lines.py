@@ -10,6 +10,7 @@ import msgspec
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import hash_ledger_leaf
+from ruvera.election.deposit_entries import ConflictReason
 from ruvera.election.entries import (
     ENTRY_VERSION,
     decode_verdict,
@@ -20,7 +21,7 @@ from ruvera.errors import VerificationError
 from ruvera.serialization import Index, Record, encode
 
 RAW_ENTRY_TYPE = "raw"
-_AMENDMENT_KINDS = frozenset(AmendmentKind)
+_ENUM_VALUES = frozenset([*AmendmentKind, *ConflictReason])
 
 
 class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,11 +53,14 @@ def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
         entry_type, fields = RAW_ENTRY_TYPE, {"payload": payload.hex()}
     else:
         entry_type, fields = str(entry.__struct_config__.tag), convert_to_json(entry)
+    verdict_fields = convert_to_json(decode_verdict(verdict))
+    if not verdict_fields["conflicts"]:
+        del verdict_fields["conflicts"]
     return LedgerLine(
         index=index,
         type=entry_type,
         entry=fields,
-        verdict=convert_to_json(decode_verdict(verdict)),
+        verdict=verdict_fields,
         leaf_hash=hash_ledger_leaf(payload, verdict).hex(),
     )
 
@@ -77,7 +81,8 @@ def encode_line_fields(line: LedgerLine, entry_version: int) -> tuple[bytes, byt
             payload = bytes.fromhex(line.entry["payload"])
         else:
             payload = bytes([entry_version]) + encode([line.type, *_convert_from_json(line.entry)])
-        verdict = encode(list(line.verdict.values()))
+        rejection, *other_fields = line.verdict.values()
+        verdict = encode([rejection, *_convert_from_json(other_fields)])
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise VerificationError(f"a field is malformed: {error}") from error
     return payload, verdict
@@ -96,7 +101,7 @@ def convert_to_json(value: Any) -> Any:
 
 def _convert_from_json(value: Any) -> Any:
     if isinstance(value, str):
-        return value if value in _AMENDMENT_KINDS else bytes.fromhex(value)
+        return value if value in _ENUM_VALUES else bytes.fromhex(value)
     if isinstance(value, list):
         return [item if isinstance(item, int) else _convert_from_json(item) for item in value]
     if isinstance(value, dict):

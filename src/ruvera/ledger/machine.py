@@ -58,8 +58,8 @@ class ElectionMachine:
 
         With `entry_types`, it gets only those and their subclasses. Rejected entries are
         included, except for payloads that do not decode. The entries under a snapshot are all
-        applied first. It then gets the accepted ones, except for ticks, and for the opening,
-        reassignments and subtotal of a cluster that has ended.
+        applied first. It then gets the accepted ones, except for ticks, for those of deposits and
+        sets, and for the opening, reassignments and subtotal of a cluster that has ended.
         """
         for entry_type, listeners in self._listeners.items():
             if not entry_types or issubclass(entry_type, entry_types):

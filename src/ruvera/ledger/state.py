@@ -15,6 +15,17 @@ from ruvera.crypto.group import Point
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
+from ruvera.election.deposit_entries import (
+    DepositEntry,
+    DepositsAbandoned,
+    DepositsChecked,
+    DepositsRecorded,
+    DepositVoided,
+    SetConfirmed,
+    SetOpened,
+    SetReleased,
+    compute_set_id,
+)
 from ruvera.election.entries import (
     AbortRequested,
     ClusterAborted,
@@ -34,6 +45,7 @@ from ruvera.election.entries import (
     OfficerWaived,
     Recovered,
     RollbackReported,
+    Statements,
     SubtotalCommitted,
     TermStarted,
     Verdict,
@@ -42,9 +54,11 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.election.result import Tally, build_tally
-from ruvera.errors import VerificationError
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.deposits import DepositState, OpenSet
 from ruvera.ledger.failed_reservations import FailedReservations
 from ruvera.ledger.incidents import IncidentCounts
+from ruvera.ledger.pending_deposits import AvailableCounts, RecordedDeposit
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
     STALL_SCORE,
@@ -69,6 +83,7 @@ _MUTABLE_TYPES = (
     set,
     array,
     AmendmentLog,
+    DepositState,
     FailedReservations,
     IncidentCounts,
     EncryptedTotal,
@@ -140,7 +155,7 @@ class ElectionState:
         self.phase = Phase.KEY_GENERATION
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
-        # The accepted entries other than ClusterOpened, SubtotalCommitted and the ticks.
+        # The accepted entries other than ClusterOpened, SubtotalCommitted, DepositEntry and ticks.
         self._other_indexes = array("I")
         self.term = 0
         self.recoveries: list[Recovery] = []
@@ -166,8 +181,9 @@ class ElectionState:
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
         self.abort_requests: dict[bytes, AbortRequested] = {}
-        # These three cover the clusters that have a ClusterOpened entry.
+        # These four cover the clusters that have a ClusterOpened entry.
         self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
+        self.opened_cluster_count = 0
         self.abort_count = 0
         self._failure_scores = FailureScores(manifest.fault_limit)
         self.subtotal_indexes = array("I")
@@ -177,6 +193,7 @@ class ElectionState:
         self._cluster_end_indexes: dict[bytes, int] = {}
 
         self._voters = VoterTable(manifest.roll_size)
+        self.deposits = DepositState(manifest)
         self._absences = IncidentCounts(manifest)
         self._reports = IncidentCounts(manifest)
         self.exposures = IncidentCounts(manifest)
@@ -239,8 +256,9 @@ class ElectionState:
 
     @property
     def is_total_final(self) -> bool:
-        """Whether the grace and every cluster have ended, so that no subtotal can follow."""
-        return self.grace_ended_index is not None and not self.open_clusters
+        """Whether the grace, all clusters and all sets have ended, so no subtotal can follow."""
+        has_clusters_ended = self.grace_ended_index is not None and not self.open_clusters
+        return has_clusters_ended and self.deposits.is_settled
 
     def needs_roster_proof(self, voters: Iterable[int]) -> bool:
         """Return whether a new cluster of `voters` can release a sum only after its ExposureProved.
@@ -251,7 +269,7 @@ class ElectionState:
         ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
         has_exposed_voter = not self.exposures.counts.keys().isdisjoint(voters)
         is_early = ballot_count < PROVED_BALLOT_COUNT
-        return is_early or has_exposed_voter
+        return not self.manifest.trustees and (is_early or has_exposed_voter)
 
     def compute_grace_end_s(self) -> float:
         """Return the Unix time at which the grace ended. Until it is used, that is its limit."""
@@ -284,15 +302,53 @@ class ElectionState:
 
     def get_cluster_end_index(self, cluster_id: bytes) -> int | None:
         """Return the ledger index of the entry that committed or aborted the cluster, if any."""
+        if self.deposits.is_set(cluster_id):
+            return self.deposits.get_set_end_index(cluster_id)
         return self._cluster_end_indexes.get(cluster_id)
+
+    def has_deposit(self, voter_index: int) -> bool:
+        """Return whether the voter has a deposit that is pending or in an open set."""
+        return self.deposits.get_deposit(voter_index) is not None
+
+    def can_unlock_reserve(self, trustees: Sequence[int]) -> bool:
+        """Return whether no cluster is open, and a set of `trustees` can take every deposit."""
+        pending = self.deposits.pending
+        return not self.open_clusters and sum(pending.count_available(trustees)) == len(pending)
+
+    def create_unlocking_entry(
+        self, trustees: tuple[int, ...], statements: Statements = ()
+    ) -> SetOpened:
+        """Return the entry on which statements unlock the reserve in this state."""
+        counts = (self.deposits.recorded_count, self.opened_cluster_count)
+        return SetOpened(trustees, self.recovery_digest, *counts, statements)
+
+    def count_set_members(
+        self, trustees: Sequence[int], has_statements: bool = False
+    ) -> AvailableCounts | None:
+        """Return the size of the set that a SetOpened would open, or None if it opens none."""
+        if self.is_voting_paused:
+            return None
+        is_idle = has_statements or self.grace_ended_index is not None
+        return self.deposits.count_members(trustees, is_idle and self.can_unlock_reserve(trustees))
+
+    def select_set_members(
+        self, trustees: Sequence[int], has_statements: bool = False
+    ) -> list[RecordedDeposit]:
+        """Return the deposits that a SetOpened would take, or none if it opens no set."""
+        counts = self.count_set_members(trustees, has_statements)
+        return self.deposits.pending.list_oldest(trustees, counts) if counts else []
 
     def is_free(self, voter_index: int) -> bool:
         """Return whether the voter is neither reserved nor counted."""
         return self._voters.is_free(voter_index)
 
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
-        """Return those of `voter_indexes` who are counted, are reserved or have no key."""
-        return self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
+        """Return those of `voter_indexes` whom no cluster can reserve now."""
+        voters = self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
+        if not self.manifest.trustees:
+            return voters
+        is_excluded = self.deposits.is_excluded_from_clusters
+        return [voter for voter in voter_indexes if voter in voters or is_excluded(voter)]
 
     def get_exposure_count(self, voter_index: int, stated_count: int) -> int:
         """Return the voter's exposure count. A join's `stated_count` omits other devices."""
@@ -305,7 +361,7 @@ class ElectionState:
         """
         if (cluster := self.open_clusters.get(cluster_id)) is None:
             return False
-        if cluster.opening is None or cluster.proved_voters is not None:
+        if self.manifest.trustees or cluster.opening is None or cluster.proved_voters is not None:
             return True
         if cluster.needs_proof:
             return False
@@ -328,7 +384,7 @@ class ElectionState:
         return self._reports.counts[voter_index]
 
     def list_retained_indexes(self) -> list[int]:
-        """Return the accepted entries, without ticks, subtotals and ended clusters' openings."""
+        """Return the accepted entries, but none of ticks, subtotals, deposits or past openings."""
         indexes = [cluster.opened_index for cluster in self.open_clusters.values()]
         return sorted([*self._other_indexes, *(index for index in indexes if index is not None)])
 
@@ -352,10 +408,45 @@ class ElectionState:
                 self.voting_ticks = self.voting_ticks.add_tick(entry.interval_index)
             elif type(entry) is GraceTicked:
                 self.grace_ticks = self.grace_ticks.add_tick(entry)
+            elif isinstance(entry, DepositEntry):
+                self._apply_deposit_entry(entry, verdict)
             else:
                 self._other_indexes.append(self.size)
                 self._apply_other_entry(entry, verdict)
         self.size += 1
+
+    def _apply_deposit_entry(self, entry: DepositEntry, verdict: Verdict) -> None:
+        match entry:
+            case DepositsRecorded():
+                self.deposits.record_deposits(entry, verdict.conflicts, self.size)
+            case DepositsChecked():
+                self.deposits.record_checks(entry)
+            case DepositVoided():
+                self.deposits.void_deposit(entry.voter_index)
+            case SetOpened():
+                self._open_set(entry)
+            case SetConfirmed() | SetReleased():
+                self.deposits.advance_set(entry)
+            case DepositsAbandoned():
+                self.deposits.abandon_deposits(self.size)
+
+    def _open_set(self, entry: SetOpened) -> None:
+        counts = self.count_set_members(entry.trustees, bool(entry.statements))
+        if counts is None:
+            raise InvariantError(f"the accepted entry {self.size} opens no set")
+        members = tuple(self.deposits.pending.list_oldest(entry.trustees, counts))
+        digests = (deposit.digest for deposit in members)
+        open_set = OpenSet(
+            compute_set_id(self.manifest.digest, self.recovery_digest, digests),
+            entry.trustees,
+            members,
+            counts.exclusive_count,
+            self.size,
+            self.recovery_digest,
+            self.prefix_digest,
+            len(self.amendments.entries),
+        )
+        self.deposits.add_set(open_set)
 
     def _apply_other_entry(self, entry: Entry | None, verdict: Verdict) -> None:
         match entry:
@@ -399,6 +490,9 @@ class ElectionState:
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
                 self.unconfirmed_recovery = None
+                # Trustees accept the voters of a dropped set only after the officer's resumption.
+                if self.is_officer_waived and self.manifest.trustees:
+                    self.deposits.abandon_deposits(self.size)
             case ElectionClosed():
                 self.phase = Phase.CLOSED
                 self.closed_index, self.closing_entry = self.size, entry
@@ -415,6 +509,11 @@ class ElectionState:
         self.recovery_digest = hash_fields("recoveries", *fields, *self.reported_digests)
         self.reported_digests = []
         self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
+        # Clearing a fallback check could reopen a total whose root the servers have signed.
+        if self.manifest.trustees and not self.is_total_final:
+            self.deposits.pending.clear_checks()
+            for cluster_id, cluster in list(self.open_clusters.items()):
+                self._end_cluster(cluster_id, cluster.reserved_voters, is_exposing=True)
         for cluster_id, cluster in self.open_clusters.items():
             # The recovery may have dropped its proof.
             self.open_clusters[cluster_id] = replace(cluster, needs_proof=False)
@@ -443,6 +542,9 @@ class ElectionState:
         if verdict.unreserved_voters:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
         number = self._voters.reserve_voters(cluster_id, voters)
+        if self.manifest.trustees:
+            self.deposits.reserve_voters(voters)
+        self.opened_cluster_count += 1
         self.opening_counts[entry.coordinator] += 1
         self.open_clusters[cluster_id] = OpenCluster(
             entry.coordinator,
@@ -479,14 +581,13 @@ class ElectionState:
 
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
         subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
-        cluster, ballot_count = self.open_clusters[cluster_id], len(subtotal.voter_indexes)
-        if cluster_id in self._grace_clusters:
-            self.grace_ballot_count += ballot_count
-        absent_voters: Collection[int] = ()
-        if len(cluster.reserved_voters) > ballot_count:
-            absent_voters = set(cluster.reserved_voters).difference(subtotal.voter_indexes)
-            self._absences.add_incidents(cluster.opening, absent_voters)
-        self._end_cluster(cluster_id, absent_voters)
+        ballot_count = len(subtotal.voter_indexes)
+        if cluster_id in self.deposits.open_sets:
+            self.deposits.commit_set(cluster_id, self.size)
+            number = self._voters.reserve_voters(cluster_id, subtotal.voter_indexes)
+            self._voters.end_cluster(number, (), self.size)
+        else:
+            self._commit_cluster(cluster_id, subtotal.voter_indexes)
         self.subtotal_indexes.append(self.size)
         if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
             self._failure_scores = self._failure_scores.apply_discount(1)
@@ -494,10 +595,20 @@ class ElectionState:
         self.turnout.add_ballots(entry.wall_time_s, ballot_count)
         self.encrypted_total.add_subtotal(subtotal.ciphertexts)
 
+    def _commit_cluster(self, cluster_id: bytes, voters: tuple[int, ...]) -> None:
+        cluster = self.open_clusters[cluster_id]
+        if cluster_id in self._grace_clusters:
+            self.grace_ballot_count += len(voters)
+        absent_voters: Collection[int] = ()
+        if len(cluster.reserved_voters) > len(voters):
+            absent_voters = set(cluster.reserved_voters).difference(voters)
+            self._absences.add_incidents(cluster.opening, absent_voters)
+        self._end_cluster(cluster_id, absent_voters)
+
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
         opening, voters = cluster.opening, set(cluster.reserved_voters)
-        if not verdict.is_dissolved:
+        if not verdict.is_dissolved and not self.manifest.trustees:
             self._expose_voters(entry.cluster_id)
         if opening is not None:
             servers = [opening.coordinator, opening.lobby]
@@ -506,7 +617,7 @@ class ElectionState:
                 if server is not None:
                     self._failure_scores = self._failure_scores.add_failure(server, score)
             self.abort_count += 1
-        self._end_cluster(entry.cluster_id, cluster.reserved_voters)
+        self._end_cluster(entry.cluster_id, cluster.reserved_voters, not verdict.is_dissolved)
         self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
         reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
         self._reports.add_incidents(opening, voters.intersection(reported_voters))
@@ -519,12 +630,16 @@ class ElectionState:
         elif self.is_exposure_covered(cluster_id):
             self.exposures.add_incidents(cluster.opening, cluster.reserved_voters)
 
-    def _end_cluster(self, cluster_id: bytes, freed_voters: Collection[int]) -> None:
+    def _end_cluster(
+        self, cluster_id: bytes, freed_voters: Collection[int], is_exposing: bool = False
+    ) -> None:
         """Remove an open cluster. Its reserved voters are counted, except for `freed_voters`."""
         cluster = self.open_clusters.pop(cluster_id)
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
-            if freed_voters:
+            if self.manifest.trustees:
+                self.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
+            elif freed_voters:
                 self.failed_reservations.add_failures(cluster.opening, freed_voters, self.size)
         self._cluster_end_indexes[cluster_id] = self.size
         self.abort_requests.pop(cluster_id, None)

@@ -7,7 +7,7 @@ A `judge_*` function rejects a forged or malformed value by raising Verification
 from collections.abc import Callable, Collection
 from typing import Any
 
-from ruvera.election import entries
+from ruvera.election import deposit_entries, entries
 from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
 from ruvera.election.entries import (
     Entry,
@@ -16,7 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rollbacks import RootSource
-from ruvera.ledger.rules import closing, clusters, exposure, keys, recovery
+from ruvera.ledger.rules import closing, clusters, deposits, exposure, keys, recovery
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -45,13 +45,19 @@ def judge_entry(
                 raise InvariantError("the verdict on a RollbackReported needs get_root")
             return recovery.judge_rollback_reported(state, entry, get_root)
         phases, judge = _RULES[type(entry)]
-        if state.phase not in phases:
+        if state.phase not in phases or _is_unsupported(state, entry):
             return Verdict(Rejection.WRONG_PHASE)
         if not is_vouched:
             verify_admissibility(state.manifest, entry)
         return judge(state, entry)
     except VerificationError:
         return Verdict(Rejection.VERIFICATION_FAILED)
+
+
+def _is_unsupported(state: ElectionState, entry: Entry) -> bool:
+    if state.manifest.trustees:
+        return isinstance(entry, entries.ExposureProved)
+    return isinstance(entry, deposit_entries.DepositEntry)
 
 
 def _accept_entry(_state: ElectionState, _entry: Entry) -> Verdict:
@@ -69,6 +75,9 @@ _PAUSED_BY_ROLLBACK = (
     entries.GraceStarted,
     entries.GraceEnded,
     entries.ElectionClosed,
+    deposit_entries.DepositsRecorded,
+    deposit_entries.SetOpened,
+    deposit_entries.DepositsAbandoned,
 )
 _ANY_PHASE = tuple(Phase)
 _KEY_GENERATION = (Phase.KEY_GENERATION,)
@@ -91,6 +100,13 @@ _RULES: _Rules = {
     entries.SubtotalCommitted: (_OPEN, clusters.judge_subtotal_committed),
     entries.ClusterAborted: (_OPEN, clusters.judge_cluster_aborted),
     entries.AbortRequested: (_OPEN, clusters.judge_abort_requested),
+    deposit_entries.DepositsRecorded: (_OPEN, deposits.judge_deposits_recorded),
+    deposit_entries.DepositsChecked: (_OPEN, deposits.judge_deposits_checked),
+    deposit_entries.DepositVoided: (_OPEN, deposits.judge_deposit_voided),
+    deposit_entries.SetOpened: (_OPEN, deposits.judge_set_opened),
+    deposit_entries.SetConfirmed: (_OPEN, deposits.judge_set_confirmed),
+    deposit_entries.SetReleased: (_OPEN, deposits.judge_set_released),
+    deposit_entries.DepositsAbandoned: (_OPEN, deposits.judge_deposits_abandoned),
     entries.VotingTicked: (_OPEN, closing.judge_voting_ticked),
     entries.GraceStarted: (_OPEN, closing.judge_grace_started),
     entries.GraceTicked: (_OPEN, closing.judge_grace_ticked),

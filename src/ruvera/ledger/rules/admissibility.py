@@ -1,29 +1,41 @@
-"""The costly checks of a cluster's entries. They need no state, so another server can do them."""
+"""The costly checks of frequent entries. They need no state, so another server can do them."""
 
 from ruvera.crypto.group import decode_points
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.deposit_entries import (
+    DepositsRecorded,
+    TrusteeEntry,
+    compute_deposits_digest,
+    verify_trustee_entry,
+)
 from ruvera.election.entries import Entry
 from ruvera.election.limits import COMMITMENT_DIGEST_SIZE, compute_attester_count
-from ruvera.election.manifest import Manifest
+from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
 
 
 def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
-    """Require valid signatures and points in a ClusterOpened or SubtotalCommitted."""
+    """Require valid signatures and points in the entries of clusters, deposits and trustees."""
     if isinstance(entry, entries.ClusterOpened):
         entries.verify_signed_entry(manifest, entry, entry.coordinator)
+        if manifest.trustees:
+            fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
+            digest = entries.compute_opening_digest(manifest.digest, *fields)
+            verify_server_signatures(manifest, digest, entry.attestations, manifest.fault_limit + 1)
     elif isinstance(entry, entries.SubtotalCommitted):
         _verify_attested_subtotal(manifest, entry)
+    elif isinstance(entry, DepositsRecorded):
+        verify_indexes([item.voter_index for item in entry.deposits], MAX_ROLL_SIZE)
+        digest = compute_deposits_digest(manifest.digest, entry.election_key, entry.deposits)
+        _verify_attestations(manifest, entry, digest)
+    elif isinstance(entry, TrusteeEntry):
+        verify_trustee_entry(manifest, entry)
 
 
 def _verify_attested_subtotal(manifest: Manifest, entry: entries.SubtotalCommitted) -> None:
     subtotal = entry.subtotal
-    verify_indexes(entry.holders, manifest.server_count)
-    # One attester is honest, so one holder is.
-    if any(item.server_index not in entry.holders for item in entry.attestations):
-        raise VerificationError("an attester is not among the holders")
     expected_size = COMMITMENT_DIGEST_SIZE * len(subtotal.voter_indexes)
     if len(subtotal.commitment_digests) != expected_size:
         raise VerificationError(f"commitment_digests must have {expected_size} bytes")
@@ -31,4 +43,14 @@ def _verify_attested_subtotal(manifest: Manifest, entry: entries.SubtotalCommitt
     digest = entries.compute_subtotal_digest(
         manifest.digest, subtotal, entry.completion_digest, entry.prefix_digest
     )
+    _verify_attestations(manifest, entry, digest)
+
+
+def _verify_attestations(
+    manifest: Manifest, entry: entries.SubtotalCommitted | DepositsRecorded, digest: bytes
+) -> None:
+    verify_indexes(entry.holders, manifest.server_count)
+    # One attester is honest, so one holder is.
+    if any(item.server_index not in entry.holders for item in entry.attestations):
+        raise VerificationError("an attester is not among the holders")
     verify_server_signatures(manifest, digest, entry.attestations, compute_attester_count(manifest))

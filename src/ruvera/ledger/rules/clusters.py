@@ -7,6 +7,7 @@ from ruvera.election.cluster import verify_dissolve_proof
 from ruvera.election.entries import Rejection, Verdict
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.errors import VerificationError
+from ruvera.ledger.rules.deposits import judge_set_subtotal
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
@@ -17,7 +18,11 @@ MAX_OPEN_CLUSTER_COUNT = 500
 
 def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
     has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
-    if has_ended or entry.cluster_id in state.open_clusters:
+    if (
+        has_ended
+        or entry.cluster_id in state.open_clusters
+        or state.deposits.is_set(entry.cluster_id)
+    ):
         return Verdict(Rejection.DUPLICATE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
@@ -32,14 +37,24 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
         return Verdict(Rejection.TOO_MANY_CLUSTERS)
     voters = entry.voter_indexes
     unreserved = state.list_unavailable_voters(voters)
-    if barred := state.failed_reservations.list_barred_voters(entry.coordinator, voters):
+    if state.manifest.trustees:
+        current_keys = map(state.amendments.get_granted_key, voters)
+        barred = [
+            voter
+            for voter, key in zip(voters, current_keys, strict=True)
+            if key and key not in entry.granted_keys
+        ]
+    else:
+        barred = state.failed_reservations.list_barred_voters(entry.coordinator, voters)
+    if barred:
         unreserved = [voter for voter in voters if voter in unreserved or voter in barred]
     return Verdict(unreserved_voters=tuple(unreserved))
 
 
 def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
     entries.verify_signed_entry(state.manifest, entry, state.leader)
-    if state.get_cluster_end_index(entry.cluster_id) is not None:
+    has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
+    if has_ended or state.deposits.is_set(entry.cluster_id):
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
     verify_indexes([entry.coordinator], state.manifest.server_count)
     cluster = state.open_clusters.get(entry.cluster_id)
@@ -50,6 +65,8 @@ def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassig
 
 
 def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommitted) -> Verdict:
+    if open_set := state.deposits.open_sets.get(entry.subtotal.cluster_id):
+        return judge_set_subtotal(open_set, entry)
     if rejection := _check_membership(state, entry.subtotal):
         return Verdict(rejection)
     if entry.prefix_digest != state.open_clusters[entry.subtotal.cluster_id].prefix_digest:

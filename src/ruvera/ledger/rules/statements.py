@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
+from ruvera.election.deposit_entries import DepositsAbandoned, SetOpened
 from ruvera.election.entries import JointEntry, Rejection, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -14,8 +15,13 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
     """Return whether statements by the distinct `signers` suffice for `entry`."""
     manifest = state.manifest
     match entry:
-        case entries.ElectionOpened() | entries.ClusterAborted():
+        case entries.ElectionOpened() | entries.ClusterAborted() | SetOpened():
             return len(signers) > manifest.fault_limit
+        case DepositsAbandoned():
+            required_count = (
+                manifest.fault_limit + 1 if entry.officer_signature else manifest.quorum
+            )
+            return len(signers) >= required_count
         case entries.VotingTicked():
             return len(signers) > 2 * manifest.fault_limit
         case entries.GraceStarted() | entries.GraceTicked() | entries.GraceEnded():

@@ -1,0 +1,322 @@
+"""The ledger's deposits, open sets and exposed voters.
+
+Every set has ten exclusive deposits, and is its members' last sum, short of a recovery. A voter has
+at most one deposit, which is pending or in one open set. A set takes no reserved voter, and a
+cluster reserves no member of a set, so no two subtotals overlap.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Sequence
+from copy import copy
+from enum import StrEnum
+from itertools import combinations
+from math import ceil
+from typing import NamedTuple
+
+from ruvera.election.deposit_entries import (
+    DepositConflict,
+    DepositsChecked,
+    DepositsRecorded,
+    SetConfirmed,
+    SetReleased,
+)
+from ruvera.election.limits import (
+    MAX_RESERVATION_COUNT,
+    MIN_SET_SIZE,
+    compute_max_deposits_per_kind,
+)
+from ruvera.election.manifest import Manifest
+from ruvera.ledger.pending_deposits import (
+    AvailableCounts,
+    Check,
+    PendingDeposits,
+    RecordedDeposit,
+    Standing,
+)
+
+# The reserve still fills a set after this many of its deposits are voided.
+RESERVE_MARGIN = 2
+
+
+class OpenSet(NamedTuple):
+    """A set without a subtotal. `members` are ordered by number.
+
+    The digests and `amendment_count` are those of the state at `opened_index`.
+    """
+
+    set_id: bytes
+    trustees: tuple[int, ...]
+    members: tuple[RecordedDeposit, ...]
+    exclusive_count: int
+    opened_index: int
+    recovery_digest: bytes
+    prefix_digest: bytes
+    amendment_count: int
+    confirmations: tuple[SetConfirmed, ...] = ()
+    releases: tuple[SetReleased, ...] = ()
+
+    @property
+    def voter_indexes(self) -> tuple[int, ...]:
+        """The voters of the set's subtotal, in order."""
+        return tuple(deposit.voter_index for deposit in self.members)
+
+
+class UncountedReason(StrEnum):
+    """Why a voter's last deposit is in no subtotal."""
+
+    WAITING = "waiting"  # Pending or in an open set. After the close: too few exclusive deposits.
+    ABANDONED = "abandoned"
+    VOIDED = "voided"
+    UNUSABLE = "unusable"
+
+
+class UncountedDeposit(NamedTuple):
+    """The last deposit of a voter who is not counted."""
+
+    voter_index: int
+    reason: UncountedReason
+
+
+def list_checks(entry: DepositsChecked) -> list[tuple[int, Check]]:
+    """Return the deposit numbers in `entry`, each with its check."""
+    numbers_by_check = zip((entry.exclusive, entry.fallback, entry.unusable), Check, strict=True)
+    return [(number, check) for numbers, check in numbers_by_check for number in numbers]
+
+
+class DepositState:
+    """Only ElectionState calls the methods that modify it. It stays empty without trustees.
+
+    `progress_count` counts the accepted entries that bring a deposit closer to a subtotal.
+    """
+
+    def __init__(self, manifest: Manifest) -> None:
+        self.pending = PendingDeposits(manifest)
+        self.open_sets: dict[bytes, OpenSet] = {}
+        self.recorded_count = 0
+        self.progress_count = 0
+        self.set_count = 0  # The committed sets, which have `counted_count` ballots.
+        self.counted_count = 0
+        self.abandoned_index: int | None = None
+        self._manifest = manifest
+        self._max_per_kind = compute_max_deposits_per_kind(manifest)
+        self._set_end_indexes: dict[bytes, int] = {}
+        self._barred_keys: set[tuple[int, bytes]] = set()
+        # All by voter index.
+        self._deposits: dict[int, RecordedDeposit] = {}
+        self._abandoned_deposits: dict[int, RecordedDeposit] = {}
+        self._deletion_reasons: dict[int, UncountedReason] = {}
+        self._set_ids: dict[int, bytes] = {}
+        self._reserved_voters: set[int] = set()
+        self._exposed_voters: set[int] = set()
+        self._failed_reservation_counts: Counter[int] = Counter()
+
+    def __copy__(self) -> "DepositState":
+        result = object.__new__(DepositState)
+        vars(result).update((name, copy(value)) for name, value in vars(self).items())
+        result._manifest = self._manifest
+        return result
+
+    @property
+    def is_abandoned(self) -> bool:
+        """Whether all deposits were dropped, so that no set can follow."""
+        return self.abandoned_index is not None
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether no set is open, and the pending deposits cannot fill one."""
+        return not self.open_sets and self.pending.exclusive_count < MIN_SET_SIZE
+
+    @property
+    def waiting_count(self) -> int:
+        """The deposits that are pending or in an open set."""
+        return len(self._deposits)
+
+    @property
+    def reserve_size(self) -> int:
+        """The exclusive deposits that a set must leave for the voters who may still need them."""
+        voter_count = len(self._reserved_voters) + self.pending.unreserved_fallback_count
+        return MIN_SET_SIZE * max(1, ceil(voter_count / self._max_per_kind)) + RESERVE_MARGIN
+
+    def get_deposit(self, voter_index: int) -> RecordedDeposit | None:
+        """Return the voter's deposit, if it is pending or in an open set."""
+        return self._deposits.get(voter_index)
+
+    def get_pending_deposit(self, voter_index: int) -> RecordedDeposit | None:
+        """Return the voter's deposit, unless a set has taken it."""
+        return None if voter_index in self._set_ids else self._deposits.get(voter_index)
+
+    def get_set_id(self, voter_index: int) -> bytes | None:
+        """Return the ID of the open set with the voter's deposit, if any."""
+        return self._set_ids.get(voter_index)
+
+    def is_set(self, cluster_id: bytes) -> bool:
+        """Return whether `cluster_id` is that of an open, committed or abandoned set."""
+        return cluster_id in self.open_sets or cluster_id in self._set_end_indexes
+
+    def get_set_end_index(self, set_id: bytes) -> int | None:
+        """Return the ledger index of the entry that committed or abandoned the set, if any."""
+        return self._set_end_indexes.get(set_id)
+
+    def is_exposed(self, voter_index: int) -> bool:
+        """Return whether the uncounted voter was in a cluster that ended without a proof."""
+        return voter_index in self._exposed_voters
+
+    def is_barred(self, voter_index: int, granted_key: bytes) -> bool:
+        """Return whether a deposit under this key of the voter was voided."""
+        return (voter_index, granted_key) in self._barred_keys
+
+    def is_excluded_from_clusters(self, voter_index: int) -> bool:
+        """Return whether only a set can count the voter."""
+        deposit = self._deposits.get(voter_index)
+        return (
+            (deposit is not None and (deposit.is_exclusive or voter_index in self._set_ids))
+            or voter_index in self._exposed_voters
+            or self._failed_reservation_counts[voter_index] >= MAX_RESERVATION_COUNT
+        )
+
+    def list_uncounted(self) -> list[UncountedDeposit]:
+        """Return each voter who has deposited and is not counted, ordered by voter index."""
+        reasons = (
+            self._deletion_reasons
+            | dict.fromkeys(self._abandoned_deposits, UncountedReason.ABANDONED)
+            | dict.fromkeys(self._deposits, UncountedReason.WAITING)
+        )
+        return sorted(UncountedDeposit(*item) for item in reasons.items())
+
+    def choose_trustees(self, candidates: Collection[int] | None = None) -> tuple[int, ...]:
+        """Return the threshold of `candidates` with the most available deposits.
+
+        Trustees whose exclusive deposits fill a set come first. Too few `candidates` yield none.
+        """
+
+        def rank_trustees(trustees: tuple[int, ...]) -> tuple[bool, int, int]:
+            counts = self.pending.count_available(trustees)
+            return counts.exclusive_count >= MIN_SET_SIZE, sum(counts), counts.exclusive_count
+
+        indexes = range(self._manifest.trustee_count) if candidates is None else sorted(candidates)
+        choices = combinations(indexes, self._manifest.trustee_threshold)
+        return max(choices, key=rank_trustees, default=())
+
+    def count_members(self, trustees: Sequence[int], is_unlocked: bool) -> AvailableCounts | None:
+        """Return how many deposits of each kind the next set takes, or None if it cannot open."""
+        available, limit = self.pending.count_available(trustees), self._max_per_kind
+        if is_unlocked:
+            # Each later set that the remaining deposits need, and can fill, keeps its minimum.
+            set_count = min(ceil(max(available) / limit), available.exclusive_count // MIN_SET_SIZE)
+            kept_count = MIN_SET_SIZE * max(0, set_count - 1)
+        else:
+            kept_count = self.reserve_size
+        exclusive_count = min(limit, available.exclusive_count - kept_count)
+        if exclusive_count < MIN_SET_SIZE:
+            return None
+        return AvailableCounts(exclusive_count, min(limit, available.fallback_count))
+
+    def record_deposits(
+        self, entry: DepositsRecorded, conflicts: Iterable[DepositConflict], ledger_index: int
+    ) -> None:
+        """Number and add the deposits of `entry` that `conflicts` do not skip."""
+        skipped_voters = {item.voter_index for item in conflicts if item.is_skipped}
+        for item in entry.deposits:
+            if item.voter_index in skipped_voters:
+                continue
+            fields = (item.voter_index, item.granted_key, item.is_exclusive, item.digest)
+            deposit = RecordedDeposit(self.recorded_count, *fields, entry.holders, ledger_index)
+            self.recorded_count += 1
+            self._deposits[item.voter_index] = deposit
+            self._deletion_reasons.pop(item.voter_index, None)
+            self.pending.add_deposit(deposit, self._compute_standing(deposit))
+
+    def record_checks(self, entry: DepositsChecked) -> None:
+        """Record the new checks in `entry`, and delete the deposits that became unusable."""
+        self.progress_count += 1
+        for number, check in list_checks(entry):
+            deposit = self.pending.get_deposit(number)
+            if deposit is not None and self.pending.is_new_check(number, entry.trustee, check):
+                self.pending.set_check(number, entry.trustee, check)
+                if self.pending.is_unusable(number):
+                    self._delete_deposit(deposit, UncountedReason.UNUSABLE)
+
+    def void_deposit(self, voter_index: int) -> None:
+        """Delete the voter's pending deposit, and bar its key."""
+        self.progress_count += 1
+        deposit = self._deposits[voter_index]
+        self._barred_keys.add((voter_index, deposit.granted_key))
+        self._delete_deposit(deposit, UncountedReason.VOIDED)
+
+    def add_set(self, open_set: OpenSet) -> None:
+        """Move the pending `open_set.members` into `open_set`."""
+        self.progress_count += 1
+        self.open_sets[open_set.set_id] = open_set
+        for deposit in open_set.members:
+            self.pending.remove_deposit(deposit.number)
+            self._set_ids[deposit.voter_index] = open_set.set_id
+
+    def advance_set(self, entry: SetConfirmed | SetReleased) -> None:
+        """Add a trustee's first confirmation or release to its open set."""
+        self.progress_count += 1
+        open_set = self.open_sets[entry.set_id]
+        if isinstance(entry, SetConfirmed):
+            open_set = open_set._replace(confirmations=(*open_set.confirmations, entry))
+        else:
+            open_set = open_set._replace(releases=(*open_set.releases, entry))
+        self.open_sets[entry.set_id] = open_set
+
+    def commit_set(self, set_id: bytes, ledger_index: int) -> None:
+        """Remove an open set and its deposits, which the entry at `ledger_index` counts."""
+        members = self.open_sets.pop(set_id).members
+        self._set_end_indexes[set_id] = ledger_index
+        self.progress_count += 1
+        self.set_count += 1
+        self.counted_count += len(members)
+        for deposit in members:
+            del self._set_ids[deposit.voter_index], self._deposits[deposit.voter_index]
+            self._forget_voter(deposit.voter_index)
+
+    def abandon_deposits(self, ledger_index: int) -> None:
+        """Drop all deposits and open sets. No deposit may be recorded afterwards."""
+        self.abandoned_index = ledger_index
+        self._set_end_indexes.update(dict.fromkeys(self.open_sets, ledger_index))
+        self._abandoned_deposits, self._deposits = self._deposits, {}
+        self.pending, self.open_sets, self._set_ids = PendingDeposits(self._manifest), {}, {}
+
+    def reserve_voters(self, voters: Collection[int]) -> None:
+        """Make the deposits of `voters` unavailable while their cluster is open."""
+        self._reserved_voters.update(voters)
+        self._update_standings(voters)
+
+    def end_reservations(
+        self, voters: Collection[int], freed_voters: Collection[int], is_exposing: bool
+    ) -> None:
+        """End the cluster of `voters`. It counts them, except for `freed_voters`."""
+        self._reserved_voters.difference_update(voters)
+        self._failed_reservation_counts.update(freed_voters)
+        if is_exposing:
+            self._exposed_voters.update(freed_voters)
+        self._update_standings(freed_voters)
+        for voter in voters:
+            if voter not in freed_voters:
+                if deposit := self._deposits.pop(voter, None):
+                    self.pending.remove_deposit(deposit.number)
+                self._forget_voter(voter)
+
+    def _compute_standing(self, deposit: RecordedDeposit) -> Standing:
+        voter = deposit.voter_index
+        may_be_exclusive = deposit.is_exclusive and voter not in self._exposed_voters
+        return Standing(may_be_exclusive, voter in self._reserved_voters)
+
+    def _update_standings(self, voters: Iterable[int]) -> None:
+        for voter in voters:
+            if deposit := self._deposits.get(voter):
+                self.pending.set_standing(deposit.number, self._compute_standing(deposit))
+
+    def _delete_deposit(self, deposit: RecordedDeposit, reason: UncountedReason) -> None:
+        self.pending.remove_deposit(deposit.number)
+        del self._deposits[deposit.voter_index]
+        self._deletion_reasons[deposit.voter_index] = reason
+
+    def _forget_voter(self, voter_index: int) -> None:
+        """Drop what matters only until the voter is counted."""
+        self._exposed_voters.discard(voter_index)
+        self._failed_reservation_counts.pop(voter_index, None)
+        self._deletion_reasons.pop(voter_index, None)
+        self._abandoned_deposits.pop(voter_index, None)

@@ -1,0 +1,199 @@
+"""The deposits that no set has taken, with the trustees' checks of them.
+
+Checked deposits are grouped by everything that decides whether a set may take them. A query visits
+the groups, whose number depends on the trustee count, and only the deposits that it returns.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from copy import copy
+from enum import Enum
+from heapq import merge
+from itertools import islice
+from typing import NamedTuple
+
+from sortedcontainers import SortedDict, SortedList
+
+from ruvera.election.manifest import Manifest
+
+
+class RecordedDeposit(NamedTuple):
+    """A deposit that the entry at `ledger_index` recorded. `is_exclusive` is the device's flag."""
+
+    number: int
+    voter_index: int
+    granted_key: bytes
+    is_exclusive: bool
+    digest: bytes
+    holders: tuple[int, ...]
+    ledger_index: int
+
+
+class Check(Enum):
+    """A trustee's statement about one deposit."""
+
+    EXCLUSIVE = "exclusive"
+    FALLBACK = "fallback"
+    UNUSABLE = "unusable"
+
+
+class Standing(NamedTuple):
+    """`may_be_exclusive` means that the device said so, and that its voter is not exposed."""
+
+    may_be_exclusive: bool
+    is_reserved: bool
+
+
+class AvailableCounts(NamedTuple):
+    """The deposits that a set of some trustees could take, by their kind in that set."""
+
+    exclusive_count: int
+    fallback_count: int
+
+
+# One element for each trustee.
+_Checks = tuple[Check | None, ...]
+
+
+class PendingDeposits:
+    """Only DepositState modifies it."""
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._fault_limit = manifest.trustee_count - manifest.trustee_threshold
+        self._no_checks: _Checks = (None,) * manifest.trustee_count
+        self._deposits: SortedDict = SortedDict()  # By number, like the next two.
+        self._standings: dict[int, Standing] = {}
+        self._checks: dict[int, _Checks] = {}
+        self._standing_counts: Counter[Standing] = Counter()
+        self._groups: dict[tuple[Standing, _Checks], SortedList] = {}
+
+    def __len__(self) -> int:
+        return len(self._deposits)
+
+    def __copy__(self) -> "PendingDeposits":
+        result = object.__new__(PendingDeposits)
+        vars(result).update((name, copy(value)) for name, value in vars(self).items())
+        result._groups = {key: numbers.copy() for key, numbers in self._groups.items()}
+        return result
+
+    @property
+    def exclusive_count(self) -> int:
+        """The deposits, checked or not, that some set could count as exclusive."""
+        return self._count_exclusive(is_reserved=False) + self._count_exclusive(is_reserved=True)
+
+    @property
+    def fallback_count(self) -> int:
+        """The other deposits."""
+        return len(self) - self.exclusive_count
+
+    @property
+    def unreserved_fallback_count(self) -> int:
+        """The fallback deposits of voters whom no cluster reserves."""
+        count = sum(self._standing_counts[Standing(flag, False)] for flag in (False, True))
+        return count - self._count_exclusive(is_reserved=False)
+
+    def get_deposit(self, number: int) -> RecordedDeposit | None:
+        """Return the deposit with `number`, if it is pending."""
+        deposit: RecordedDeposit | None = self._deposits.get(number)
+        return deposit
+
+    def iterate_deposits(self, first_number: int = 0) -> Iterator[RecordedDeposit]:
+        """Yield the deposits from `first_number` on, oldest first, until the next modification."""
+        return (self._deposits[number] for number in self._deposits.irange(first_number))
+
+    def get_check(self, number: int, trustee: int) -> Check | None:
+        """Return the check of the pending deposit `number` by `trustee` since the last recovery."""
+        return self._checks.get(number, self._no_checks)[trustee]
+
+    def is_new_check(self, number: int, trustee: int, check: Check) -> bool:
+        """Return whether `check` has an effect. Only an UNUSABLE one can be replaced."""
+        previous = self.get_check(number, trustee)
+        is_open = previous is None or (previous is Check.UNUSABLE and check is not previous)
+        return is_open and number in self._deposits
+
+    def is_unusable(self, number: int) -> bool:
+        """Return whether so many trustees cannot use the deposit that no set can take it."""
+        return self._checks.get(number, ()).count(Check.UNUSABLE) > self._fault_limit
+
+    def count_unchecked(self, trustee: int) -> int:
+        """Return how many deposits have no check by `trustee`."""
+        groups = self._groups.items()
+        return len(self) - sum(len(numbers) for (_, checks), numbers in groups if checks[trustee])
+
+    def count_available(self, trustees: Iterable[int]) -> AvailableCounts:
+        """Return how many deposits of unreserved voters all of `trustees` have found usable."""
+        exclusive, fallback = self._list_available_groups(tuple(trustees))
+        return AvailableCounts(sum(map(len, exclusive)), sum(map(len, fallback)))
+
+    def list_oldest(
+        self, trustees: Iterable[int], counts: AvailableCounts
+    ) -> list[RecordedDeposit]:
+        """Return `counts` of the oldest available deposits of each kind, ordered by number."""
+        groups_by_kind = zip(self._list_available_groups(tuple(trustees)), counts, strict=True)
+        numbers = merge(*(islice(merge(*groups), count) for groups, count in groups_by_kind))
+        return [self._deposits[number] for number in numbers]
+
+    def add_deposit(self, deposit: RecordedDeposit, standing: Standing) -> None:
+        """Add an unchecked deposit."""
+        self._deposits[deposit.number] = deposit
+        self._index_deposit(deposit.number, standing, None)
+
+    def remove_deposit(self, number: int) -> None:
+        """Remove a pending deposit."""
+        del self._deposits[number]
+        self._unindex_deposit(number)
+
+    def set_standing(self, number: int, standing: Standing) -> None:
+        """Replace the standing of a pending deposit."""
+        _, checks = self._unindex_deposit(number)
+        self._index_deposit(number, standing, checks)
+
+    def set_check(self, number: int, trustee: int, check: Check) -> None:
+        """Record a check for which `is_new_check` holds."""
+        standing, checks = self._unindex_deposit(number)
+        checks = checks or self._no_checks
+        self._index_deposit(number, standing, (*checks[:trustee], check, *checks[trustee + 1 :]))
+
+    def clear_checks(self) -> None:
+        """Make every deposit unchecked."""
+        self._checks, self._groups = {}, {}
+
+    def _index_deposit(self, number: int, standing: Standing, checks: _Checks | None) -> None:
+        self._standings[number] = standing
+        self._standing_counts[standing] += 1
+        if checks is not None:
+            self._checks[number] = checks
+            if (numbers := self._groups.get((standing, checks))) is None:
+                numbers = self._groups[standing, checks] = SortedList()
+            numbers.add(number)
+
+    def _unindex_deposit(self, number: int) -> tuple[Standing, _Checks | None]:
+        standing, checks = self._standings.pop(number), self._checks.pop(number, None)
+        self._standing_counts[standing] -= 1
+        if checks is not None:
+            numbers = self._groups[standing, checks]
+            numbers.remove(number)
+            if not numbers:
+                del self._groups[standing, checks]
+        return standing, checks
+
+    def _count_exclusive(self, is_reserved: bool) -> int:
+        standing = Standing(True, is_reserved)
+        return self._standing_counts[standing] - sum(
+            len(numbers)
+            for (group_standing, checks), numbers in self._groups.items()
+            if group_standing == standing and checks.count(Check.FALLBACK) > self._fault_limit
+        )
+
+    def _list_available_groups(
+        self, trustees: tuple[int, ...]
+    ) -> tuple[list[SortedList], list[SortedList]]:
+        exclusive: list[SortedList] = []
+        fallback: list[SortedList] = []
+        for (standing, checks), numbers in self._groups.items():
+            named_checks = [checks[trustee] for trustee in trustees]
+            if standing.is_reserved or None in named_checks or Check.UNUSABLE in named_checks:
+                continue
+            is_exclusive = standing.may_be_exclusive and Check.FALLBACK not in named_checks
+            (exclusive if is_exclusive else fallback).append(numbers)
+        return exclusive, fallback

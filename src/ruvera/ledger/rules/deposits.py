@@ -1,0 +1,121 @@
+"""The rules of deposits and sets. See also `admissibility`."""
+
+from ruvera.crypto.group import SCALAR_SIZE
+from ruvera.crypto.signing import verify_signature
+from ruvera.election.deposit_entries import (
+    ConflictReason,
+    DepositConflict,
+    DepositsAbandoned,
+    DepositsChecked,
+    DepositsRecorded,
+    DepositSummary,
+    DepositVoided,
+    SetConfirmed,
+    SetOpened,
+    SetReleased,
+    compute_abandonment_digest,
+)
+from ruvera.election.entries import Rejection, SubtotalCommitted, Verdict
+from ruvera.errors import VerificationError
+from ruvera.ledger.deposits import OpenSet, list_checks
+from ruvera.ledger.rules.indexes import verify_indexes
+from ruvera.ledger.rules.statements import judge_statements
+from ruvera.ledger.state import ElectionState
+
+
+def judge_deposits_recorded(state: ElectionState, entry: DepositsRecorded) -> Verdict:
+    if state.grace_ended_index is not None:
+        return Verdict(Rejection.WRONG_PHASE)
+    if state.is_voting_paused:
+        return Verdict(Rejection.AWAITING_OFFICER)
+    if state.election_key is None or entry.election_key != state.election_key.encode():
+        return Verdict(Rejection.WRONG_PREFIX)
+    conflicts = (find_deposit_conflict(state, deposit) for deposit in entry.deposits)
+    return Verdict(conflicts=tuple(item for item in conflicts if item is not None))
+
+
+def find_deposit_conflict(state: ElectionState, deposit: DepositSummary) -> DepositConflict | None:
+    """Return what the verdict would state about `deposit`. A deposit is never replaced."""
+    voter, amendments = deposit.voter_index, state.amendments
+    if not amendments.has_key(voter) or deposit.granted_key != amendments.get_granted_key(voter):
+        return DepositConflict(voter, ConflictReason.KEY_NOT_CURRENT)
+    if state.get_receipt_index(voter) is not None:
+        return DepositConflict(voter, ConflictReason.COUNTED)
+    if earlier_deposit := state.deposits.get_deposit(voter):
+        return DepositConflict(voter, ConflictReason.HAS_DEPOSIT, earlier_deposit.digest)
+    if state.deposits.is_barred(voter, deposit.granted_key):
+        return DepositConflict(voter, ConflictReason.BARRED)
+    if cluster_id := state.get_reserving_cluster(voter):
+        return DepositConflict(voter, ConflictReason.RESERVED, cluster_id)
+    return None
+
+
+def judge_deposits_checked(state: ElectionState, entry: DepositsChecked) -> Verdict:
+    if entry.recovery_digest != state.recovery_digest:
+        return Verdict(Rejection.WRONG_PREFIX)
+    checks, pending = list_checks(entry), state.deposits.pending
+    verify_indexes([number for number, _ in checks], state.deposits.recorded_count)
+    has_effect = any(pending.is_new_check(number, entry.trustee, check) for number, check in checks)
+    return Verdict(None if has_effect else Rejection.DUPLICATE)
+
+
+def judge_deposit_voided(state: ElectionState, entry: DepositVoided) -> Verdict:
+    deposit = state.deposits.get_pending_deposit(entry.voter_index)
+    if deposit is None:
+        return Verdict(Rejection.DEPOSIT_NOT_PENDING)
+    verify_indexes([entry.trustee], state.manifest.trustee_count)
+    raise VerificationError("void proofs are not supported")
+
+
+def judge_set_opened(state: ElectionState, entry: SetOpened) -> Verdict:
+    verify_indexes(entry.trustees, state.manifest.trustee_count)
+    if len(entry.trustees) != state.manifest.trustee_threshold:
+        return Verdict(Rejection.NO_QUORUM)
+    if state.is_voting_paused:
+        return Verdict(Rejection.AWAITING_OFFICER)
+    if state.count_set_members(entry.trustees, bool(entry.statements)) is None:
+        return Verdict(Rejection.SET_TOO_SMALL)
+    if not entry.statements:
+        return Verdict()
+    if entry != state.create_unlocking_entry(entry.trustees, entry.statements):
+        return Verdict(Rejection.WRONG_PREFIX)
+    return judge_statements(state, entry)
+
+
+def judge_set_confirmed(state: ElectionState, entry: SetConfirmed) -> Verdict:
+    if (open_set := state.deposits.open_sets.get(entry.set_id)) is None:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    is_duplicate = any(item.trustee == entry.trustee for item in open_set.confirmations)
+    return Verdict(Rejection.DUPLICATE if is_duplicate else None)
+
+
+def judge_set_released(state: ElectionState, entry: SetReleased) -> Verdict:
+    if (open_set := state.deposits.open_sets.get(entry.set_id)) is None:
+        return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    if len(entry.partial_sum) != SCALAR_SIZE * (state.manifest.layout.witness_size + 1):
+        return Verdict(Rejection.MALFORMED)
+    if len(open_set.confirmations) < state.manifest.trustee_threshold:
+        return Verdict(Rejection.NO_QUORUM)
+    is_duplicate = any(item.trustee == entry.trustee for item in open_set.releases)
+    return Verdict(Rejection.DUPLICATE if is_duplicate else None)
+
+
+def judge_set_subtotal(open_set: OpenSet, entry: SubtotalCommitted) -> Verdict:
+    """Require exactly the set's voters, who are at least ten, uncounted and in no other sum."""
+    if entry.subtotal.voter_indexes != open_set.voter_indexes:
+        return Verdict(Rejection.VOTER_NOT_RESERVED)
+    is_current = entry.prefix_digest == open_set.prefix_digest
+    return Verdict(None if is_current else Rejection.WRONG_PREFIX)
+
+
+def judge_deposits_abandoned(state: ElectionState, entry: DepositsAbandoned) -> Verdict:
+    manifest, deposits = state.manifest, state.deposits
+    if state.grace_ended_index is None or deposits.is_settled:
+        return Verdict(Rejection.WRONG_PHASE)
+    is_current = entry.recovery_digest == state.recovery_digest
+    if not is_current or entry.progress_count != deposits.progress_count:
+        return Verdict(Rejection.WRONG_PREFIX)
+    if entry.officer_signature:
+        digest = compute_abandonment_digest(manifest.digest, entry.recovery_digest)
+        verify_signature(manifest.officer_key or b"", digest, entry.officer_signature)
+    return judge_statements(state, entry)
