@@ -13,9 +13,9 @@ from ruvera.election.entries import (
     UnixMs,
     Verdict,
     VoterIndexes,
-    decode_verdict,
     encode_verdict,
 )
+from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.record_lines import RAW_ENTRY_TYPE, convert_to_json
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Term, encode
@@ -37,6 +37,15 @@ class Recovered(Record, frozen=True, tag="recovered"):
     nonce: bytes = b""
 
 
+class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
+    cluster_id: Bytes32
+    coordinator: Index
+    voter_indexes: VoterIndexes
+    holders: tuple[Index, ...]
+    lobby: Index | None = None
+    signature: bytes = b""
+
+
 class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     subtotal: entries.Subtotal
     holders: tuple[Index, ...]
@@ -44,6 +53,10 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     wall_time_s: int
     completion_digest: Bytes32 | None = None
     prefix_digest: Bytes32 | None = None
+
+    def __post_init__(self) -> None:
+        if len(self.subtotal.voter_indexes) > MAX_CLUSTER_SIZE:
+            raise ValueError(f"a subtotal has more than {MAX_CLUSTER_SIZE} voters")
 
 
 class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
@@ -88,7 +101,7 @@ _CommonEntry = (
     | entries.DealerAccused
     | entries.KeyShareConfirmed
     | entries.ElectionOpened
-    | entries.ClusterOpened
+    | ClusterOpened
     | entries.ClusterReassigned
     | SubtotalCommitted
     | entries.ClusterAborted
@@ -115,7 +128,7 @@ _decode_array = Decoder[list[msgspec.Raw]](list[msgspec.Raw], "ledger entry").de
 _FIELD_COUNTS: dict[tuple[int, type[Entry]], int] = {
     (1, Rejoined): 2,
     (1, entries.ElectionOpened): 1,
-    (1, entries.ClusterOpened): 4,
+    (1, ClusterOpened): 4,
     (1, entries.ClusterReassigned): 3,
     (1, SubtotalCommitted): 4,
     (1, entries.ClusterAborted): 4,
@@ -162,7 +175,7 @@ def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
         index,
         entry_type,
         {name: convert_to_json(value) for name, value in fields.items()},
-        convert_to_json(decode_verdict(verdict)),
+        record_lines.convert_verdict_to_json(verdict),
         hash_ledger_leaf(payload, verdict).hex(),
         version,
     )

@@ -203,7 +203,7 @@ def _get_verification_key(state: ArchivedState, server_index: int) -> Point:
 
 
 def _judge_cluster_opening(
-    state: ArchivedState, entry: entries.ClusterOpened, version: int
+    state: ArchivedState, entry: stored.ClusterOpened, version: int
 ) -> Verdict | str:
     coordinator, voters = entry.coordinator, entry.voter_indexes
     if version == 3:
@@ -429,7 +429,7 @@ _RULES: dict[type[stored.Entry], tuple[Collection[Phase], _Judge]] = {
     entries.DealerAccused: (_KEY_GENERATION, _judge_accusation),
     entries.KeyShareConfirmed: (_KEY_GENERATION + _OPEN, _judge_key_share),
     entries.ElectionOpened: (_KEY_GENERATION, _judge_opening),
-    entries.ClusterOpened: (_OPEN, _judge_cluster_opening),
+    stored.ClusterOpened: (_OPEN, _judge_cluster_opening),
     entries.ClusterReassigned: (_OPEN, _judge_reassignment),
     stored.SubtotalCommitted: (_OPEN, _judge_subtotal),
     entries.AbortRequested: (_OPEN, _judge_abort_request),

@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from ruvera.archive import entries as stored
 from ruvera.archive.amendments import StoredAmendment
@@ -112,7 +112,7 @@ class ArchivedState:
 
     def _apply_accepted_entry(self, entry: stored.Entry | None, verdict: entries.Verdict) -> None:
         match entry:
-            case entries.ClusterOpened():
+            case stored.ClusterOpened():
                 self._open_cluster(entry, verdict)
             case stored.SubtotalCommitted():
                 self._count_subtotal(entry)
@@ -187,7 +187,7 @@ class ArchivedState:
             self._grace_clusters.clear()
             self.turnout.extend_period(entry.closes_at_s)
 
-    def _open_cluster(self, entry: entries.ClusterOpened, verdict: entries.Verdict) -> None:
+    def _open_cluster(self, entry: stored.ClusterOpened, verdict: entries.Verdict) -> None:
         voters = tuple(
             voter for voter in entry.voter_indexes if voter not in verdict.unreserved_voters
         )
@@ -198,7 +198,7 @@ class ArchivedState:
             prefix_digest=hash_fields("ledger-prefix", self.election_key, self._amendments_digest),
         )
         if self.min_version > 1:
-            cluster.opening = entry
+            cluster.opening = entries.ClusterOpened(*astuple(entry))
             self.opening_counts[entry.coordinator] += 1
         if self.min_version == 2:
             digest = hash_fields(

@@ -53,14 +53,11 @@ def build_ledger_line(index: int, payload: bytes, verdict: bytes) -> LedgerLine:
         entry_type, fields = RAW_ENTRY_TYPE, {"payload": payload.hex()}
     else:
         entry_type, fields = str(entry.__struct_config__.tag), convert_to_json(entry)
-    verdict_fields = convert_to_json(decode_verdict(verdict))
-    if not verdict_fields["conflicts"]:
-        del verdict_fields["conflicts"]
     return LedgerLine(
         index=index,
         type=entry_type,
         entry=fields,
-        verdict=verdict_fields,
+        verdict=convert_verdict_to_json(verdict),
         leaf_hash=hash_ledger_leaf(payload, verdict).hex(),
     )
 
@@ -86,6 +83,14 @@ def encode_line_fields(line: LedgerLine, entry_version: int) -> tuple[bytes, byt
     except (KeyError, OverflowError, RecursionError, TypeError, ValueError) as error:
         raise VerificationError(f"a field is malformed: {error}") from error
     return payload, verdict
+
+
+def convert_verdict_to_json(verdict: bytes) -> dict[str, Any]:
+    """Return the readable form of the encoded `verdict`, which likewise omits empty `conflicts`."""
+    fields: dict[str, Any] = convert_to_json(decode_verdict(verdict))
+    if not fields["conflicts"]:
+        del fields["conflicts"]
+    return fields
 
 
 def convert_to_json(value: Any) -> Any:
