@@ -25,6 +25,7 @@ from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
+from ruvera.protocol.depositor import DepositProof
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
 from ruvera.protocol.outcome import (
@@ -55,11 +56,15 @@ Reporter = Callable[[Manifest, Checkpoint], Awaitable[CheckpointStatus | None]]
 
 @dataclass(frozen=True, slots=True)
 class CastProgress:
-    """The state of a cast. `server` is the gateway, or None until one accepts the device."""
+    """The state of a cast. `server` is the gateway, or None until one accepts the device.
+
+    Once there is a `deposit_proof`, the member may leave. The ballot is saved only with a receipt.
+    """
 
     stage: Stage
     server: ServerInfo | None
     is_queued: bool = False
+    deposit_proof: DepositProof | None = None
 
 
 class VoterClient:
@@ -264,7 +269,7 @@ class VoterClient:
             await link.disconnect("a frame failed verification")
             return False
         if step.needs_agreement:
-            step = await self._look_up_receipt(gateway) or step
+            step = await self._seek_agreement(gateway, frame) or step
         self._report_contradicted_receipt()
         self._status_event.set()
         if step.result is not None:
@@ -298,8 +303,9 @@ class VoterClient:
         if await self._reporter(self._manifest, receipt.entry.checkpoint) is None:
             self._unreported_receipt = receipt  # The next frame starts another attempt.
 
-    async def _look_up_receipt(self, gateway: Gateway) -> Step | None:
-        """Ask other servers at once. Return the device's result if enough agree with `gateway`."""
+    async def _seek_agreement(self, gateway: Gateway, frame: bytes) -> Step | None:
+        """Ask other servers at once. Return the device's step if enough agree with `frame`."""
+        previous_proof = self.device.deposit_proof
         servers = iterate_servers(self._manifest, None, self._rng)
         others = (server for server in servers if server != gateway.server)
         server_count = ceil(LOOK_UP_FACTOR * self._manifest.fault_limit)
@@ -315,6 +321,9 @@ class VoterClient:
                 with suppress(VerificationError):
                     if (step := self._apply_step(self.device.handle_look_up(reply))).result:
                         return step
+                    if self.device.deposit_proof not in (None, previous_proof):
+                        self.device.gateway_name = gateway.server.name
+                        return self._apply_step(self.device.handle_frame(frame))
         return None
 
     def _finish_cast(self) -> CastResult:
@@ -340,7 +349,7 @@ class VoterClient:
     def _report_progress(self, server: ServerInfo | None, is_queued: bool = False) -> None:
         if not self._on_progress or not self.device.is_casting or self.device.stage is Stage.SAVED:
             return
-        progress = CastProgress(self.device.stage, server, is_queued)
+        progress = CastProgress(self.device.stage, server, is_queued, self.device.deposit_proof)
         if progress != self._progress:
             self._progress = progress
             self._on_progress(progress)

@@ -3,7 +3,8 @@
 Each `add_` method raises VerificationError for an invalid frame and ignores a repeated one.
 """
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -12,6 +13,7 @@ from ruvera.crypto.group import Point, decode_points, encode_points, encode_scal
 from ruvera.crypto.signing import verify_signature
 from ruvera.crypto.vector_sharing import SumCollector, sum_commitments
 from ruvera.election.cluster import MemberSignature
+from ruvera.election.deposit_entries import SetConfirmed
 from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -21,12 +23,21 @@ from ruvera.protocol.digests import (
     compute_set_digest,
     compute_shares_digest,
 )
-from ruvera.protocol.evidence import EVIDENCE_VERSION, Completion, Dealer, Draft, VerifiedDraft
+from ruvera.protocol.evidence import (
+    EVIDENCE_VERSION,
+    Completion,
+    Dealer,
+    Draft,
+    VerifiedBallots,
+    VerifiedDraft,
+    VerifiedSetDraft,
+)
 from ruvera.protocol.frames import (
     Certificate,
     Deal,
     DealerCommitments,
     Join,
+    MemberSignatures,
     Proposal,
     Release,
     SignedCommitments,
@@ -140,14 +151,27 @@ class ConfirmationCollector:
         return replace(certificate, macs=b"".join(macs))
 
 
-class ReleaseCollector:
-    """Holds releases until a threshold of correct ones yields `result`."""
+class _SubtotalCollector:
+    """Holds partial sums until a threshold of correct ones yields `result`."""
 
-    def __init__(self, draft: VerifiedDraft, certificate: Certificate) -> None:
+    def __init__(self, draft: VerifiedBallots, confirmations: MemberSignatures) -> None:
         self.result: tuple[Subtotal, Completion] | None = None
         self._draft = draft
-        self._certificate = certificate
+        self._confirmations = confirmations
         self._sums = SumCollector(draft.key, draft.commitments)
+
+    def _add_partial_sum(self, position: int, partial_sum: bytes) -> None:
+        self._sums.add_partial_sum(position, partial_sum)
+        if self.result is None and (opening := self._sums.opening) is not None:
+            completion = Completion(self._confirmations, encode_scalars(opening))
+            self.result = self._draft.build_subtotal(opening), completion
+
+
+class ReleaseCollector(_SubtotalCollector):
+    """Collects the releases of a peer cluster."""
+
+    def __init__(self, draft: VerifiedDraft, certificate: Certificate) -> None:
+        super().__init__(draft, certificate.signatures)
 
     def has_release(self, position: int) -> bool:
         """Return whether a release of `position` is kept."""
@@ -158,7 +182,17 @@ class ReleaseCollector:
 
         A release is not signed, so an incorrect one does not keep the correct one out.
         """
-        self._sums.add_partial_sum(position, release.partial_sum)
-        if self.result is None and (opening := self._sums.opening) is not None:
-            completion = Completion(self._certificate.signatures, encode_scalars(opening))
-            self.result = self._draft.build_subtotal(opening), completion
+        self._add_partial_sum(position, release.partial_sum)
+
+
+class SetReleaseCollector(_SubtotalCollector):
+    """Collects the releases of a set, which has verified `confirmations` of at least t trustees."""
+
+    def __init__(self, draft: VerifiedSetDraft, confirmations: Iterable[SetConfirmed]) -> None:
+        signatures = [MemberSignature(item.trustee + 1, item.signature) for item in confirmations]
+        super().__init__(draft, tuple(signatures[: draft.manifest.trustee_threshold]))
+
+    def add_release(self, trustee_index: int, partial_sum: bytes) -> None:
+        """Keep the release of `trustee_index`. The ledger accepts malformed ones, so skip those."""
+        with suppress(VerificationError):
+            self._add_partial_sum(trustee_index + 1, partial_sum)

@@ -18,7 +18,9 @@ from ruvera.crypto.group import Point, decode_scalars, encode_points, encode_sca
 from ruvera.crypto.signing import SigningKey
 from ruvera.crypto.vector_sharing import PreparedPolynomial
 from ruvera.election.ballot_layout import Choice
+from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import Credential
+from ruvera.election.deposit_proof import verify_deposit_proof
 from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import (
@@ -31,6 +33,7 @@ from ruvera.election.receipt import (
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.decline import decline_roster
+from ruvera.protocol.depositor import Depositor, DepositProof
 from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
 from ruvera.protocol.digests import (
     compute_ballot_digest,
@@ -49,13 +52,13 @@ from ruvera.protocol.outcome import CastResult, build_result
 from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys, derive_pair_secrets
 from ruvera.protocol.roster import Cluster, derive_cluster, verify_members
 from ruvera.protocol.shares import ShareExchange, prepare_polynomial
-from ruvera.protocol.welcome import BallotStatus, verify_period, verify_welcome
+from ruvera.protocol.welcome import BallotStatus, is_final_close, verify_period, verify_welcome
 from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
 # A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
 MIN_EXPIRED_CAST_S = 269.9
-# A recovery may drop a receipt, and takes longer than this.
+# A recovery may drop a receipt or a deposit, and takes longer than this.
 RECENT_RECEIPT_S = 15.0
 # A voter who began in time by the device's clock may be this late by a gateway's.
 CLOCK_TOLERANCE_S = 5.0
@@ -64,7 +67,7 @@ MIN_CLOCK_STEP_S = 1.0
 MAX_MISMATCH_COUNT = 16
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
-# From an honest server, each of these shows that the voter's cluster never opened or has ended.
+# From an honest server, each of these shows that no cluster or set can still count the ballot.
 _REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.CLOSED)
 # An honest server that still runs another election or release sends these.
 _MISMATCH_REFUSALS = (
@@ -72,6 +75,9 @@ _MISMATCH_REFUSALS = (
     RefusalReason.UNSUPPORTED_VERSION,
     RefusalReason.MALFORMED_FRAME,
 )
+
+# A refusal, a receipt, a deposit's digest, a closing time, or None for the lack of a receipt.
+_Claim = RefusalReason | ReceiptDetails | bytes | float | None
 
 
 class Stage(Enum):
@@ -138,11 +144,11 @@ class Device:
         self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
         self._prepared_polynomial: PreparedPolynomial | None = None
-        self._agreeing_servers: defaultdict[RefusalReason | ReceiptDetails | float | None, set[str]]
-        self._agreeing_servers = defaultdict(set)
+        self._depositor = Depositor(manifest, self._state, self._cipher, rng)
+        self._agreeing_servers = defaultdict[_Claim, set[str]](set)
         self._is_refusal_late = False
         self._response_time_ms = 0
-        self._dealt_at_s = self._receipt_at_s = -inf
+        self._dealt_at_s = self._deposited_at_s = self._receipt_at_s = -inf
         self._cast_started_s: float | None = None
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
@@ -163,6 +169,16 @@ class Device:
         if attempt.seat.has_released:
             return Stage.RELEASED
         return Stage.DEALT if attempt.seat.confirmed_positions is None else Stage.CONFIRMED
+
+    @property
+    def deposit_proof(self) -> DepositProof | None:
+        """The voter's deposit, if the servers have proven one since the latest `open` or `cast`."""
+        return self._depositor.proof
+
+    @property
+    def has_sent_deposit(self) -> bool:
+        """Whether any cast has sent a deposit, which may be counted until the election closes."""
+        return self._state.deposit_count > 0
 
     @property
     def stored_receipt(self) -> Receipt | None:
@@ -206,7 +222,7 @@ class Device:
 
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
-        self.status, self.is_casting = None, False
+        self.status, self.is_casting, self._depositor.proof = None, False, None
         self._agreeing_servers.clear()
         if self._get_begin_time_s() < self._manifest.opens_at_s:
             self._state.began_at_s = self.wall_clock()
@@ -226,6 +242,7 @@ class Device:
         state = self._state
         slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
         self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
+        self._depositor.proof = None
         if state.receipt is not None and self._is_recent(self._receipt_at_s):
             if choice is not None:
                 state.erase_cast()
@@ -276,6 +293,7 @@ class Device:
             earlier_wait_ms=round(1000 * wait_s),
             seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
             gateway_signature=SigningKey(attempt.signing_seed).sign(gateway_digest),
+            deposit_kind=self._depositor.kind,
         )
         return encode(hello)
 
@@ -313,10 +331,16 @@ class Device:
                 return self._handle_refusal(frame)
         if not self.can_build_hello:
             raise VerificationError("the server sent a cluster's frame before the device's join")
-        if isinstance(frame, frames.Roster):
-            step = self._handle_roster(frame)
+        if isinstance(frame, frames.DepositRequest):
+            step = self._send_deposit(frame.is_exclusive)
+        elif isinstance(frame, frames.Deposited):
+            step = self._handle_deposit_entry(frame.entry)
         elif isinstance(frame, frames.PresenceRequest):
             step = self._prove_presence(frame.challenge)
+        elif not self._depositor.may_deal:
+            step = Step()  # An honest lobby may have seated the join before its deposit.
+        elif isinstance(frame, frames.Roster):
+            step = self._handle_roster(frame)
         elif isinstance(frame, frames.DeclineRequest):
             reply = decline_roster(self._manifest.digest, self._get_attempt(), frame.keys)
             step = Step(encode(self._state), (encode(reply),))
@@ -325,10 +349,16 @@ class Device:
         return structs.replace(step, next_frame_s=self._default_next_frame_s)
 
     def handle_look_up(self, data: bytes) -> Step:
-        """Process only the receipt, if any, in a server's answer to Open."""
-        frame, voter_key = frames.decode_server_frame(data), self._voter_key.public_key
-        if isinstance(frame, frames.Welcome) and frame.receipt and frame.voter_key == voter_key:
-            return self._handle_receipt(frame.receipt, frame.period)
+        """Process only the receipt or the deposit, if any, in a server's answer to Open.
+
+        Once `deposit_proof` changes, the driver passes its gateway's frame to `handle_frame` again.
+        """
+        frame = frames.decode_server_frame(data)
+        if isinstance(frame, frames.Welcome) and frame.voter_key == self._voter_key.public_key:
+            if frame.receipt is not None:
+                return self._handle_receipt(frame.receipt, frame.period)
+            if frame.deposit_entry is not None:
+                self._confirm_deposit(frame.deposit_entry)
         return Step()
 
     def replace_join(self) -> Step:
@@ -336,7 +366,7 @@ class Device:
 
         A server that knows the join could send the same frame through every gateway.
         """
-        if not self.is_casting or self.stage is not Stage.JOINED:
+        if not self.is_casting or self.stage is not Stage.JOINED or not self.has_stored_choice:
             return Step()
         self._state.attempt = None
         self._start_attempt()
@@ -344,12 +374,19 @@ class Device:
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
+        if self.deposit_proof is not None:
+            return self._finish_cast("deposited")
         return self._finish_cast("unconfirmed_receipt" if self.stored_receipt else "no_receipt")
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:
             raise InvariantError("the device has no cast in progress")
         return self._state.attempt
+
+    def _get_election_key(self) -> Point:
+        if self._election_key is None:
+            raise InvariantError("the device has no election key")
+        return self._election_key
 
     def _is_recent(self, time_s: float) -> bool:
         return 0 <= self.wall_clock() - time_s < RECENT_RECEIPT_S
@@ -393,6 +430,9 @@ class Device:
         is_own_key = welcome.voter_key == self._voter_key.public_key
         if is_own_key and welcome.receipt is not None:
             return self._handle_receipt(welcome.receipt, welcome.period)
+        deposit_entry = welcome.deposit_entry if is_own_key else None
+        if deposit_entry is not None and not self._confirm_deposit(deposit_entry):
+            return Step(retry_after_s=0.0, needs_agreement=True)
         if self._election_key is None and welcome.opening_entry is not None:
             self._election_key = verify_election_key(manifest, welcome.opening_entry)
         status = BallotStatus(welcome.period, self._closes_at_s)
@@ -402,8 +442,10 @@ class Device:
             if not is_own_key:
                 return self._refuse_if_confirmed(RefusalReason.WRONG_CODE, welcome.period)
             # One server may omit the voter's receipt, or the extension that superseded the grace.
-            if period is Period.CLOSED:
-                return self._refuse_if_confirmed(RefusalReason.CLOSED, welcome.period)
+            if period is Period.CLOSED and (
+                deposit_entry is None or is_final_close(welcome.grace_entry)
+            ):
+                return self._refuse_closed(welcome.grace_entry, welcome.period)
             if period is Period.GRACE and self._has_begun_late(welcome):
                 return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
         if self.is_casting and state.receipt is not None:
@@ -439,31 +481,81 @@ class Device:
         if election_key is None or state.attempt is not None:
             return
         if self._prepared_join is None:
-            self._prepared_join = prepare_join(
-                manifest, election_key, state.voter_index, self._rng, self._ballot_class
-            )
-        if self._prepared_polynomial is None:
+            self._prepared_join = self._prepare_join(election_key)
+        if self._prepared_polynomial is None and self._depositor.may_deal:
             self._prepared_polynomial = prepare_polynomial(manifest, election_key, self._rng)
         if not self.is_casting or (slots := self._decrypt_choice()) is None:
             return
-        (signing_key, exchange_key, prepared), self._prepared_join = self._prepared_join, None
+        state.attempt = self._create_attempt(election_key, slots)
+
+    def _create_attempt(self, election_key: Point, slots: bytes) -> Attempt:
+        """Return a new join of `slots`. A current seat counts as an exposure."""
+        state, manifest = self._state, self._manifest
+        signing_key, exchange_key, prepared = self._prepared_join or self._prepare_join(
+            election_key
+        )
+        self._prepared_join = None
         ballot, remainder = prepared.seal_slots(slots)
         header = frames.JoinHeader(
             voter_index=state.voter_index,
             attempt=state.attempt_count,
             signing_key=signing_key.public_key,
             exchange_key=exchange_key.public_key,
-            exposure_count=state.exposure_count,
+            exposure_count=state.exposure_count + (state.attempt is not None),
             ballot_digest=compute_ballot_digest(ballot),
             signature=b"",
         )
         join = frames.Join(sign_header(manifest, header, self._voter_key), ballot)
         secrets = self._cipher.encrypt(exchange_key.seed + encode_scalars(remainder))
-        state.attempt = Attempt(join, signing_key.seed, secrets)
         state.attempt_count += 1
         digest = compute_commitment_digest(ballot)
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
+        return Attempt(join, signing_key.seed, secrets)
+
+    def _prepare_join(self, election_key: Point) -> PreparedJoin:
+        voter_index = self._state.voter_index
+        return prepare_join(
+            self._manifest, election_key, voter_index, self._rng, self._ballot_class
+        )
+
+    def _send_deposit(self, is_exclusive_requested: bool) -> Step:
+        if not self._manifest.trustees:
+            raise VerificationError(
+                "the server requested a deposit in an election without trustees"
+            )
+        state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
+        if state.deposit is None:
+            # The deal has erased the remainder of its join, which may also have an earlier choice.
+            if attempt.seat is not None:
+                if (slots := self._decrypt_choice()) is None:
+                    return Step()
+                attempt = self._create_attempt(election_key, slots)
+            self._depositor.store_deposit(election_key, attempt, is_exclusive_requested)
+            self._deposited_at_s = self.wall_clock()
+            self._agreeing_servers.clear()  # An earlier refusal says nothing about this deposit.
+        return Step(encode(state), (encode(state.deposit),))
+
+    def _handle_deposit_entry(self, entry: ProvenEntry) -> Step:
+        if not self._confirm_deposit(entry):
+            return Step(retry_after_s=0.0, needs_agreement=True)
+        self._depositor.erase_unneeded_secrets()
+        return Step(encode(self._state))
+
+    def _confirm_deposit(self, entry: ProvenEntry) -> bool:
+        """Count one server's proof, and return whether the ledger has recently held its deposit.
+
+        A proof that a recovery has dropped still verifies. That of a recent deposit is new.
+        """
+        depositor = self._depositor
+        proven = verify_deposit_proof(self._manifest, entry, self._state.voter_index)
+        if depositor.proof is not None and depositor.proof.digest == proven.digest:
+            return True
+        is_new = depositor.is_own_deposit(proven.digest) and self._is_recent(self._deposited_at_s)
+        if not is_new and self._count_agreement(proven.digest) <= self._manifest.fault_limit:
+            return False
+        depositor.accept_proof(proven, self.get_cast_duration_s())
+        return True
 
     def _prove_presence(self, challenge: bytes) -> Step:
         digest = compute_presence_digest(self._manifest.digest, self.gateway_name, challenge)
@@ -519,9 +611,7 @@ class Device:
     def _create_exchange(
         self, cluster: Cluster, position: int, pair_keys: tuple[PairKeys, ...]
     ) -> ShareExchange:
-        if self._election_key is None:
-            raise InvariantError("the device has no election key")
-        key = get_ballot_key(self._manifest, self._election_key)
+        key = get_ballot_key(self._manifest, self._get_election_key())
         return ShareExchange(self._manifest, key, cluster, position, pair_keys)
 
     def _handle_request(self, request: frames.ClusterRequest) -> Step:
@@ -557,7 +647,8 @@ class Device:
             return self._finish_cast("no_receipt")
         # A cast that was made after this join has not used its own sum yet.
         has_used_cast = is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
-        if has_used_cast and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT:
+        is_at_limit = not manifest.trustees and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT
+        if has_used_cast and is_at_limit:
             return self._finish_cast("exposed")
         self._start_attempt()
         if may_be_gateway_fault(state.voter_index, entry):
@@ -568,11 +659,14 @@ class Device:
     def _handle_refusal(self, frame: frames.Refused) -> Step:
         attempt = self._state.attempt
         is_seated = attempt is not None and attempt.seat is not None
-        if is_seated and frame.reason not in _REFUSALS_AFTER_DEAL:
-            raise VerificationError(f"unproven refusal after the deal: {frame.reason.value}")
+        if (is_seated or self.has_sent_deposit) and frame.reason not in _REFUSALS_AFTER_DEAL:
+            action = "deal" if is_seated else "deposit"
+            raise VerificationError(f"unproven refusal after the {action}: {frame.reason.value}")
         is_closed = verify_period(self._manifest, frame.entry, self._closes_at_s) is Period.CLOSED
         if frame.reason is RefusalReason.CLOSED and not is_closed:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
+        if frame.reason is RefusalReason.CLOSED and self.has_sent_deposit:
+            return self._refuse_closed(frame.entry)
         too_few_voters, closed = RefusalReason.TOO_FEW_VOTERS, RefusalReason.CLOSED
         if frame.reason is too_few_voters:
             self._is_refusal_late = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
@@ -594,6 +688,11 @@ class Device:
             and self._is_refusal_late
             and self.get_cast_duration_s() + frame.delay_ms / 1000 >= CAST_TIMEOUT_S
         )
+
+    def _refuse_closed(self, entry: ProvenEntry | None, period: Period | None = None) -> Step:
+        if self.has_sent_deposit and not is_final_close(entry):
+            return Step(retry_after_s=0.0)
+        return self._refuse_if_confirmed(RefusalReason.CLOSED, period)
 
     def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:
         if not self._confirm_refusal(reason):
@@ -627,8 +726,8 @@ class Device:
             return True
         return self._count_agreement(details) > self._manifest.fault_limit
 
-    def _count_agreement(self, claim: RefusalReason | ReceiptDetails | float | None) -> int:
-        """Record the gateway's `claim`, None for no receipt. Return how many servers made it."""
+    def _count_agreement(self, claim: _Claim) -> int:
+        """Record the gateway's `claim`, and return how many servers made it."""
         self._agreeing_servers[claim].add(self.gateway_name)
         return len(self._agreeing_servers[claim])
 

@@ -17,7 +17,7 @@ from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, VerificationError
-from ruvera.protocol.frames import Deal, Join
+from ruvera.protocol.frames import Deal, Deposit, Join
 from ruvera.protocol.pair_keys import PairKeys
 from ruvera.protocol.roster import Cluster
 from ruvera.serialization import Decoder
@@ -61,6 +61,8 @@ class DeviceState(Struct):
     slot, so that its length reveals nothing.
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     `receipt_code_digest` names the code that obtained the latest receipt.
+    `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
+    that `is_exclusive` has made such a deposit, and never deals.
     """
 
     version: int
@@ -79,6 +81,9 @@ class DeviceState(Struct):
     receipt: Receipt | None = None
     earlier_receipt: Receipt | None = None
     receipt_code_digest: bytes = b""
+    deposit: Deposit | None = None
+    deposit_count: int = 0
+    is_exclusive: bool = False
 
     def archive_receipt(self) -> None:
         """Move `receipt` to `earlier_receipt`, and count its sum once as an exposure."""
@@ -88,8 +93,9 @@ class DeviceState(Struct):
             self.receipt, self.earlier_receipt = None, receipt
 
     def erase_cast(self) -> None:
-        """Erase the choice and an undealt attempt. A dealt one stays, since it may be counted."""
+        """Erase the choice, its deposit and an undealt attempt. A dealt one must be resolved."""
         self.cast_at_s, self.encrypted_choice, self.cast_digests = None, b"", ()
+        self.deposit = None
         if self.attempt is not None and self.attempt.seat is None:
             self.attempt = None
 

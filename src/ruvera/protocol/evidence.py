@@ -1,9 +1,11 @@
 """The evidence that a sealed subtotal is the sum of its members' valid ballots.
 
 The draft exists once the set is proposed, and the completion once a threshold has released.
+A peer cluster has a Draft. A set of deposits has a SetDraft, and its trustees as positions.
 """
 
-from collections.abc import Mapping
+from abc import ABC, abstractmethod
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -14,14 +16,24 @@ from ruvera.crypto.commitments import CommitmentKey, Opening
 from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point, decode_points, decode_scalars, sum_points
 from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.vector_sharing import sum_commitments
+from ruvera.election.deposit_entries import SetConfirmed, compute_set_id, verify_trustee_entry
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_completion_digest
-from ruvera.election.limits import MAX_CLUSTER_SIZE
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.protocol.deposit import VerifiedDeposit, verify_public_deposit
 from ruvera.protocol.digests import compute_commitment_digest, compute_join_id
-from ruvera.protocol.frames import Certificate, Join, JoinHeader, MemberSignatures, Position
-from ruvera.protocol.join import get_ballot_key, verify_header, verify_sealed_ballot
+from ruvera.protocol.frames import (
+    Certificate,
+    Join,
+    JoinHeader,
+    MemberSignatures,
+    Position,
+    PublicDeposit,
+)
+from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
@@ -34,7 +46,7 @@ from ruvera.serialization import Bytes32, Decoder, Record, Signature, encode
 
 EVIDENCE_VERSION = 4
 
-_NO_JOINS: Mapping[Join, Point] = {}
+_NO_DEPOSITS: Mapping[PublicDeposit, VerifiedDeposit] = {}
 
 
 class Dealer(Record, frozen=True):
@@ -61,6 +73,14 @@ class Draft(Record, frozen=True):
         return tuple(dealer.position for dealer in self.dealers)
 
 
+class SetDraft(Record, frozen=True, tag="set"):
+    """The preimage of a set's ID. It holds no share."""
+
+    version: int
+    recovery_digest: bytes
+    deposits: tuple[PublicDeposit, ...]
+
+
 class Completion(Record, frozen=True):
     """A threshold of confirmations, and the opening of the sum of the set's remainders."""
 
@@ -76,6 +96,7 @@ class Evidence(Record, frozen=True):
 
 
 _draft_decoder = Decoder[Draft](Draft, "evidence draft")
+_set_draft_decoder = Decoder[SetDraft](SetDraft, "set draft")
 decode_completion = Decoder[Completion](Completion, "evidence completion").decode
 decode_evidence = Decoder[Evidence](Evidence, "evidence").decode
 
@@ -88,11 +109,30 @@ def encode_evidence(draft: bytes, completion: bytes) -> bytes:
 def decode_draft(data: bytes) -> Draft:
     """Decode a draft of this release's version."""
     draft = _draft_decoder.decode(data)
-    if draft.version != EVIDENCE_VERSION:
-        raise VerificationError(
-            f"evidence has version {draft.version}, expected {EVIDENCE_VERSION}"
-        )
+    _verify_version(draft.version)
     return draft
+
+
+def encode_set_draft(recovery_digest: bytes, deposits: Iterable[PublicDeposit]) -> bytes:
+    """Return the draft of the set that has `deposits`, in the order of its ID."""
+    return encode(SetDraft(EVIDENCE_VERSION, recovery_digest, tuple(deposits)))
+
+
+def is_set_draft(data: bytes) -> bool:
+    """Return whether the tag of a SetDraft follows the array header of the encoded draft `data`."""
+    return data.startswith(encode("set"), 1)
+
+
+def decode_set_draft(data: bytes) -> SetDraft:
+    """Decode a set's draft of this release's version."""
+    draft = _set_draft_decoder.decode(data)
+    _verify_version(draft.version)
+    return draft
+
+
+def _verify_version(version: int) -> None:
+    if version != EVIDENCE_VERSION:
+        raise VerificationError(f"evidence has version {version}, expected {EVIDENCE_VERSION}")
 
 
 def compute_draft_digest(data: bytes) -> bytes:
@@ -101,21 +141,31 @@ def compute_draft_digest(data: bytes) -> bytes:
 
 
 @dataclass(frozen=True, slots=True)
-class VerifiedDraft:
+class VerifiedBallots(ABC):
     """A draft whose signatures and proofs hold. `commitments[0]` is its ballots' sum of P - M."""
 
     manifest: Manifest
     key: CommitmentKey
-    draft: Draft
     digest: bytes
-    cluster: Cluster
     commitments: list[Point]
 
+    @property
+    @abstractmethod
+    def cluster_id(self) -> bytes:
+        """The ID of the subtotal."""
+
+    @abstractmethod
+    def list_joins(self) -> list[Join]:
+        """Return the join of each ballot in the sum."""
+
+    @abstractmethod
+    def verify_confirmations(self, confirmations: MemberSignatures) -> None:
+        """Verify that `confirmations` are exactly a threshold of valid ones."""
+
     def verify_current_keys(self, electorate: Electorate) -> None:
-        """Verify that no amendment has withdrawn the key with which a dealer joined."""
-        for position in self.draft.positions:
-            header = self.draft.headers[position - 1]
-            voter = header.voter_index
+        """Verify that no amendment has withdrawn the key with which a member joined."""
+        for join in self.list_joins():
+            header, voter = join.header, join.header.voter_index
             if electorate.amendments.get_history(voter) and electorate.is_superseded(
                 voter, compute_join_id(self.manifest.digest, header), header.signature
             ):
@@ -123,12 +173,12 @@ class VerifiedDraft:
 
     def build_subtotal(self, opening: Opening) -> Subtotal:
         """Return the subtotal, given the verified `opening` of `commitments[0]`."""
-        dealers = self.draft.dealers
-        ballots = [dealer.ballot for dealer in dealers]
+        joins = self.list_joins()
+        ballots = [join.ballot for join in joins]
         totals = sum_ballots(self.key, self.manifest.layout.constraints, ballots, opening)
         return Subtotal(
-            self.cluster.cluster_id,
-            tuple(self.draft.headers[dealer.position - 1].voter_index for dealer in dealers),
+            self.cluster_id,
+            tuple(join.header.voter_index for join in joins),
             b"".join(map(compute_commitment_digest, ballots)),
             encode_ciphertexts(totals),
             self.digest,
@@ -136,14 +186,64 @@ class VerifiedDraft:
 
     def verify_completion(self, data: bytes) -> Subtotal:
         """Verify the encoded completion `data`, and return the subtotal that it yields."""
-        completion, cluster = decode_completion(data), self.cluster
-        verify_confirmations(
-            cluster, Certificate(cluster.cluster_id, self.draft.positions, completion.confirmations)
-        )
+        completion = decode_completion(data)
+        self.verify_confirmations(completion.confirmations)
         opening = decode_scalars(completion.opening, self.key.opening_size)
         if self.key.commit_vector(opening) != self.commitments[0]:
             raise VerificationError("the released sum does not match the ballot commitments")
         return self.build_subtotal(opening)
+
+
+@dataclass(frozen=True, slots=True)
+class VerifiedDraft(VerifiedBallots):
+    """The verified draft of a peer cluster."""
+
+    draft: Draft
+    cluster: Cluster
+
+    @property
+    def cluster_id(self) -> bytes:
+        """The ID of `cluster`."""
+        return self.cluster.cluster_id
+
+    def list_joins(self) -> list[Join]:
+        """Return the join of each dealer."""
+        headers = self.draft.headers
+        return [Join(headers[item.position - 1], item.ballot) for item in self.draft.dealers]
+
+    def verify_confirmations(self, confirmations: MemberSignatures) -> None:
+        """Verify that exactly a threshold of the cluster's members confirmed the set."""
+        certificate = Certificate(self.cluster_id, self.draft.positions, confirmations)
+        verify_confirmations(self.cluster, certificate)
+
+
+@dataclass(frozen=True, slots=True)
+class VerifiedSetDraft(VerifiedBallots):
+    """The verified draft of a set of deposits."""
+
+    draft: SetDraft
+    set_id: bytes
+
+    @property
+    def cluster_id(self) -> bytes:
+        """The ID of the set."""
+        return self.set_id
+
+    def list_joins(self) -> list[Join]:
+        """Return the join of each deposit."""
+        return [deposit.join for deposit in self.draft.deposits]
+
+    def verify_confirmations(self, confirmations: MemberSignatures) -> None:
+        """Verify that exactly `t` trustees confirmed the set."""
+        threshold = self.manifest.trustee_threshold
+        positions = [item.position for item in confirmations]
+        if not len(positions) == len(set(positions)) == threshold:
+            raise VerificationError(
+                f"set has confirmations of positions {positions}, expected {threshold} distinct"
+            )
+        for item in confirmations:
+            entry = SetConfirmed(item.position - 1, self.set_id, item.signature)
+            verify_trustee_entry(self.manifest, entry)
 
 
 def verify_draft(
@@ -151,7 +251,7 @@ def verify_draft(
     election_key: Point,
     data: bytes,
     electorate: Electorate,
-    verified_joins: Mapping[Join, Point] = _NO_JOINS,
+    verified_joins: Mapping[Join, Point] = NO_JOINS,
 ) -> VerifiedDraft:
     """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
 
@@ -178,7 +278,45 @@ def verify_draft(
     if commitments[0] != sum_points(remainders):
         raise VerificationError("the summed commitments do not match the ballot commitments")
     key, digest = get_ballot_key(manifest, election_key), compute_draft_digest(data)
-    verified_draft = VerifiedDraft(manifest, key, draft, digest, cluster, commitments)
+    verified_draft = VerifiedDraft(manifest, key, digest, commitments, draft, cluster)
+    verified_draft.verify_current_keys(electorate)
+    return verified_draft
+
+
+def verify_set_draft(
+    manifest: Manifest,
+    election_key: Point,
+    data: bytes,
+    electorate: Electorate,
+    verified_deposits: Mapping[PublicDeposit, VerifiedDeposit] = _NO_DEPOSITS,
+) -> VerifiedSetDraft:
+    """Verify each deposit in the encoded draft `data`, and that they may form a set.
+
+    `verified_deposits` has those that the caller has verified.
+    """
+    draft = decode_set_draft(data)
+    if not manifest.trustees:
+        raise VerificationError("an election without trustees has no set of deposits")
+    if len({item.join.header.voter_index for item in draft.deposits}) != len(draft.deposits):
+        raise VerificationError("set lists a voter twice")
+    if (exclusive_count := sum(item.is_exclusive for item in draft.deposits)) < MIN_SET_SIZE:
+        raise VerificationError(
+            f"set has {exclusive_count} exclusive deposits, expected at least {MIN_SET_SIZE}"
+        )
+    deposits = []
+    for public in draft.deposits:
+        if (deposit := verified_deposits.get(public)) is None:
+            voter_key = find_join_key(electorate, public.join.header)
+            deposit = verify_public_deposit(manifest, election_key, public, voter_key)
+        deposits.append(deposit)
+    verified_draft = VerifiedSetDraft(
+        manifest,
+        get_ballot_key(manifest, election_key),
+        compute_draft_digest(data),
+        sum_commitments(item.commitments for item in deposits),
+        draft,
+        compute_set_id(manifest.digest, draft.recovery_digest, [item.digest for item in deposits]),
+    )
     verified_draft.verify_current_keys(electorate)
     return verified_draft
 
@@ -192,7 +330,8 @@ def verify_evidence(
 ) -> None:
     """Verify that `evidence` is valid and yields exactly `subtotal`."""
     parts = decode_evidence(evidence)
-    draft = verify_draft(manifest, election_key, parts.draft, electorate)
+    verify = verify_set_draft if is_set_draft(parts.draft) else verify_draft
+    draft = verify(manifest, election_key, parts.draft, electorate)
     expected = draft.verify_completion(parts.completion)
     for field in Subtotal.__struct_fields__:
         if getattr(subtotal, field) != getattr(expected, field):

@@ -54,6 +54,22 @@ class Join(Record, frozen=True):
     ballot: SealedBallot
 
 
+class PublicDeposit(Record, frozen=True):
+    """A deposit without its shares. The key of `join` signs the other fields.
+
+    `is_exclusive` states that the device's ballot is never in a peer sum. `commitments` are those
+    of the polynomial's coefficients after the constant, whose commitment is the ballot's P - M.
+    """
+
+    join: Join
+    is_exclusive: bool
+    commitments: bytes
+    ephemeral_key: bytes
+    ephemeral_proof: bytes
+    share_digests: bytes
+    signature: Signature
+
+
 class RosterMember(Record, frozen=True):
     """A join header with the key of its voter."""
 
@@ -93,6 +109,8 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
 
     A busy gateway sets `busy_next_frame_ms`. It then does not answer the Hello at once, and this
     time replaces DEFAULT_NEXT_FRAME_S for that attempt.
+
+    `deposit_entry` is that of a Deposited frame, while the voter's deposit awaits its subtotal.
     """
 
     next_frame_ms: DelayMs
@@ -106,6 +124,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     grace_entry: ProvenEntry | None = None
     receipt: Receipt | None = None
     busy_next_frame_ms: DelayMs = 0
+    deposit_entry: ProvenEntry | None = None
 
 
 class Roster(Record, frozen=True, tag="roster"):
@@ -173,6 +192,18 @@ class Counted(Record, frozen=True, tag="counted"):
     receipt: Receipt
 
 
+class DepositRequest(Record, frozen=True, tag="deposit_request"):
+    """A request for a Deposit. A device that is exposed or seated answers with a fallback."""
+
+    is_exclusive: bool
+
+
+class Deposited(Record, frozen=True, tag="deposited"):
+    """The entry that recorded the voter's deposit, whichever device made it. It is no receipt."""
+
+    entry: ProvenEntry
+
+
 class RefusalReason(Enum):
     """Why a cast ends without a receipt. The device itself derives TOO_LATE from a Welcome."""
 
@@ -209,13 +240,14 @@ class RetryAfter(Record, frozen=True, tag="retry_after"):
 
 
 class WaitReason(Enum):
-    """What a device waits for: the cast, admission, a seat, its cluster, or the ledger."""
+    """What a device waits for: the cast, admission, a seat, its cluster or set, or the ledger."""
 
     IDLE = "idle"
     QUEUED = "queued"
     LOBBY = "lobby"
     CLUSTER = "cluster"
     OUTAGE = "outage"
+    SET = "set"
 
 
 class Waiting(Record, frozen=True, tag="waiting"):
@@ -259,6 +291,13 @@ class Open(Record, frozen=True, tag="open"):
     has_election_key: bool = False
 
 
+class DepositKind(Enum):
+    """The kind of the deposit that a device has sent."""
+
+    EXCLUSIVE = "exclusive"
+    FALLBACK = "fallback"
+
+
 class Hello(Record, frozen=True, tag="hello"):
     """The first frame of an attempt on a connection. `cluster_id` is set once the device has dealt.
 
@@ -267,6 +306,9 @@ class Hello(Record, frozen=True, tag="hello"):
     first Hello after an Open at once, so that the device detects a dead connection.
 
     The join's key makes `gateway_signature` for one gateway, so no other accepts it in a replay.
+
+    `deposit_kind` is EXCLUSIVE if the device has ever sent such a deposit, and so never deals.
+    Otherwise it is FALLBACK if this cast has sent a deposit.
     """
 
     version: Index
@@ -277,6 +319,17 @@ class Hello(Record, frozen=True, tag="hello"):
     earlier_wait_ms: Index = 0
     seated_ms: Index = 0
     gateway_signature: bytes = b""
+    deposit_kind: DepositKind | None = None
+
+
+class Deposit(Record, frozen=True, tag="deposit"):
+    """The answer to DepositRequest, with one encrypted share for each trustee.
+
+    A device that has dealt makes it from a new join, which no Hello names.
+    """
+
+    public: PublicDeposit
+    shares: bytes
 
 
 class Deal(Record, frozen=True, tag="deal"):
@@ -355,9 +408,11 @@ ServerFrame = (
     | Waiting
     | PresenceRequest
     | DeclineRequest
+    | DepositRequest
+    | Deposited
 )
 ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
-DeviceFrame = Open | Hello | ClusterReply | Present | PresenceProof
+DeviceFrame = Open | Hello | ClusterReply | Present | PresenceProof | Deposit
 
 decode_server_frame = Decoder[ServerFrame](ServerFrame, "server frame").decode
 decode_device_frame = Decoder[DeviceFrame](DeviceFrame, "device frame").decode

@@ -1,5 +1,6 @@
 """Creation and verification of a join."""
 
+from collections.abc import Mapping
 from random import Random
 from typing import NamedTuple
 
@@ -19,7 +20,9 @@ from ruvera.protocol.digests import (
     compute_join_id,
     compute_presence_digest,
 )
-from ruvera.protocol.frames import JoinHeader, PresenceProof
+from ruvera.protocol.frames import Join, JoinHeader, PresenceProof
+
+NO_JOINS: Mapping[Join, Point] = {}
 
 
 class PreparedJoin(NamedTuple):

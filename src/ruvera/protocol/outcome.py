@@ -36,6 +36,11 @@ _RESULTS = {
         Outcome.VOTE_AGAIN,
         "No receipt arrived in time. Vote again; you cannot be counted twice.",
     ),
+    "deposited": (
+        Outcome.VOTE_AGAIN,
+        "A ballot with this code is deposited. It is saved once it has a receipt, and none has "
+        "arrived yet. Vote again to get it; you cannot be counted twice.",
+    ),
     "unconfirmed_receipt": (
         Outcome.VOTE_AGAIN,
         "This device has a receipt, but the servers do not confirm that its ballot is still in the "
@@ -91,6 +96,20 @@ def build_result(
     if is_exposed and reason == "too_few_voters":
         message += _COMPANIONS_NOTICE
     return CastResult(outcome, reason, message, receipt)
+
+
+def build_deposit_message(is_sole_ballot: bool) -> str:
+    """Return what a member is told once a deposit is proven, while the cast continues."""
+    introduction = (
+        "Your ballot is deposited, and you may leave. It is"
+        if is_sole_ballot
+        else "You may leave. An earlier ballot with this code may count instead; the receipt tells "
+        "which. A ballot is"
+    )
+    return (
+        f"{introduction} saved once it has a receipt. If you have none in five minutes, "
+        "vote again. You cannot be counted twice."
+    )
 
 
 def get_slow_storage_remedy(is_exposed: bool) -> str:

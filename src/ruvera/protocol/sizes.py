@@ -35,6 +35,6 @@ def count_clusters_within(manifest: Manifest, max_bytes: int) -> int:
 
 
 def compute_max_device_frame_bytes(manifest: Manifest) -> int:
-    """Return the limit of a device's frame. The largest is a Deal in the largest cluster."""
+    """Return the limit of a device's frame: the largest Deal, which exceeds any Deposit."""
     commitments_size = POINT_SIZE * compute_threshold(MAX_CLUSTER_SIZE)
     return MAX_CLUSTER_SIZE * compute_share_size(manifest) + commitments_size + _FIXED_FIELDS_BYTES

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from ruvera.election.amendments import verify_extension
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.electorate import verify_member_keys
-from ruvera.election.entries import ElectionClosed, GraceEnded, GraceStarted
+from ruvera.election.entries import ElectionClosed, GraceEnded, GraceStarted, decode_entry
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt, verify_proven_entry
 from ruvera.errors import VerificationError
@@ -32,6 +32,11 @@ def verify_welcome(manifest: Manifest, voter_index: int, welcome: Welcome) -> fl
         keys = {voter_index: welcome.voter_key}
         verify_member_keys(manifest, keys, welcome.roll_proof, welcome.grants)
     return verify_extension(manifest, welcome.extension)
+
+
+def is_final_close(verified: ProvenEntry | None) -> bool:
+    """Return whether the entry `verified` closes the election. Until then, sets count deposits."""
+    return verified is not None and isinstance(decode_entry(verified.payload), ElectionClosed)
 
 
 def verify_period(

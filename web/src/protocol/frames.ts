@@ -127,6 +127,7 @@ const Welcome = defineRecord({
   graceEntry: z.nullable(ProvenEntry),
   receipt: z.nullable(Receipt),
   busyNextFrameMs: DelayMs,
+  depositEntry: z.nullable(ProvenEntry),
 });
 export type Welcome = z.output<typeof Welcome>;
 

@@ -1,0 +1,114 @@
+"""A device's deposit, which runs beside its attempts: none, then sent, then proven.
+
+A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged. The
+proof is not persisted, since a recovery may drop its entry while the device is away.
+"""
+
+from dataclasses import dataclass
+from random import Random
+
+from ruvera.crypto.channel import EXCHANGE_KEY_SIZE
+from ruvera.crypto.group import Point, decode_scalars
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.deposit_proof import ProvenDeposit
+from ruvera.election.manifest import Manifest
+from ruvera.protocol.deposit import compute_deposit_digest, create_deposit, split_deposit
+from ruvera.protocol.device_state import Attempt, DeviceState, StateCipher
+from ruvera.protocol.digests import compute_commitment_digest
+from ruvera.protocol.frames import DepositKind
+from ruvera.protocol.join import get_ballot_key
+from ruvera.protocol.outcome import build_deposit_message
+
+
+@dataclass(frozen=True, slots=True)
+class DepositProof:
+    """The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
+
+    `is_sole_ballot` is false if an earlier ballot with this code may count instead of this cast's.
+    `cast_duration_s` is the time from the cast until the device verified the proof.
+    """
+
+    digest: bytes
+    is_sole_ballot: bool
+    cast_duration_s: float
+
+    @property
+    def message(self) -> str:
+        """What the member is told."""
+        return build_deposit_message(self.is_sole_ballot)
+
+
+class Depositor:
+    """Updates `state`, which the caller persists before it sends `state.deposit`."""
+
+    def __init__(
+        self, manifest: Manifest, state: DeviceState, cipher: StateCipher, rng: Random
+    ) -> None:
+        self.proof: DepositProof | None = None
+        self._manifest = manifest
+        self._state = state
+        self._cipher = cipher
+        self._rng = rng
+
+    @property
+    def may_deal(self) -> bool:
+        """Whether the device may take a new seat. With trustees, a ballot has one peer sum."""
+        state = self._state
+        return not state.is_exclusive and not (self._manifest.trustees and state.exposure_count)
+
+    @property
+    def kind(self) -> DepositKind | None:
+        """What a Hello states."""
+        if self._state.is_exclusive:
+            return DepositKind.EXCLUSIVE
+        return None if self._state.deposit is None else DepositKind.FALLBACK
+
+    def store_deposit(
+        self, election_key: Point, attempt: Attempt, is_exclusive_requested: bool
+    ) -> None:
+        """Make the cast's deposit from the undealt `attempt`, under a new polynomial."""
+        manifest, state, join = self._manifest, self._state, attempt.join
+        is_exclusive = (
+            is_exclusive_requested or state.is_exclusive
+        ) and not join.header.exposure_count
+        remainder = decode_scalars(
+            self._cipher.decrypt(attempt.encrypted_secrets)[EXCHANGE_KEY_SIZE:],
+            get_ballot_key(manifest, election_key).opening_size,
+        )
+        commitments, shares = split_deposit(manifest, election_key, join, remainder, self._rng)
+        signing_key = SigningKey(attempt.signing_seed)
+        state.deposit = create_deposit(
+            manifest, join, signing_key, commitments, shares, is_exclusive, self._rng
+        )
+        state.deposit_count += 1
+        state.is_exclusive |= is_exclusive
+
+    def is_own_deposit(self, digest: bytes) -> bool:
+        """Return whether `digest` is that of this cast's deposit."""
+        deposit = self._state.deposit
+        return deposit is not None and digest == compute_deposit_digest(
+            self._manifest.digest, deposit.public
+        )
+
+    def accept_proof(self, proven: ProvenDeposit, cast_duration_s: float) -> None:
+        """Set `proof`. The caller has established that the ledger recently held `proven`."""
+        is_sole_ballot = self.is_own_deposit(proven.digest) and not self._has_other_ballot(proven)
+        self.proof = DepositProof(proven.digest, is_sole_ballot, cast_duration_s)
+
+    def erase_unneeded_secrets(self) -> None:
+        """Erase the choice if only the proven deposit can count it, since the member may leave."""
+        state = self._state
+        if self.proof and self.is_own_deposit(self.proof.digest) and not self.may_deal:
+            state.encrypted_choice = b""
+            if state.attempt is not None:
+                state.attempt.encrypted_secrets = b""
+
+    def _has_other_ballot(self, proven: ProvenDeposit) -> bool:
+        """Return whether an earlier deposit, or a seat that is not this cast's, may be counted."""
+        state, attempt = self._state, self._state.attempt
+        if state.deposit_count > 1:
+            return True
+        if attempt is None or attempt.seat is None:
+            return proven.cluster_id is not None
+        is_earlier_seat = compute_commitment_digest(attempt.join.ballot) not in state.cast_digests
+        return is_earlier_seat or proven.cluster_id not in (None, attempt.seat.cluster.cluster_id)
