@@ -50,10 +50,11 @@ def observe_device(
         return None
     reply = step.frames[0] if step.frames else None
     reply_tag = reply and msgspec.msgpack.decode(reply)[0]
+    is_new_deposit = reply_tag == "deposit" and reply not in state
     return msgspec.to_builtins(
         {
             "replyTag": reply_tag,
-            "reply": None if reply_tag in RANDOMIZED_REPLIES else reply,
+            "reply": None if reply_tag in RANDOMIZED_REPLIES or is_new_deposit else reply,
             "reason": step.result.reason if step.result and step.state else None,
             "retryAfterMs": step.retry_after_s and step.retry_after_s * 1000,
             "nextFrameMs": step.next_frame_s * 1000,
@@ -63,7 +64,17 @@ def observe_device(
             "refusal": device.status and device.status.refusal,
             "closesAtS": device.status.closes_at_s if device.status and not step.result else None,
         }
+        | observe_deposit(device, reply if reply_tag == "deposit" else None)
     )
+
+
+def observe_deposit(device: Device, deposit: bytes | None) -> dict:
+    """Return only the fields that apply, so that cases without a deposit have none."""
+    fields = {
+        "isExclusive": deposit and frames.decode_device_frame(deposit).public.is_exclusive,
+        "isSoleBallot": device.deposit_proof and device.deposit_proof.is_sole_ballot,
+    }
+    return {name: value for name, value in fields.items() if value is not None}
 
 
 class InconsistentDealer(Device):

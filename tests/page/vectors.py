@@ -19,6 +19,7 @@ from ruvera.election.receipt import Receipt, encode_receipt
 from ruvera.page.site import pin_manifest
 from ruvera.protocol.digests import compute_gateway_digest
 from tests.page.ballot_vectors import generate_ballot_vectors
+from tests.page.deposit_vectors import generate_deposit_vectors
 from tests.page.device_vectors import generate_device_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import ELECTION_ID
@@ -162,6 +163,7 @@ def generate_vectors() -> dict:
         "ballots": generate_ballot_vectors(ledger),
         "receipts": generate_receipt_vectors(ledger),
         "device": generate_device_vectors(create_ledger),
+        "deposits": generate_deposit_vectors(),
     }
 
 

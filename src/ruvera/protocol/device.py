@@ -521,9 +521,7 @@ class Device:
 
     def _send_deposit(self, is_exclusive_requested: bool) -> Step:
         if not self._manifest.trustees:
-            raise VerificationError(
-                "the server requested a deposit in an election without trustees"
-            )
+            raise VerificationError("an election without trustees has no deposits")
         state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
         if state.deposit is None:
             # The deal has erased the remainder of its join, which may also have an earlier choice.

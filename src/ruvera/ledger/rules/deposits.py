@@ -21,6 +21,8 @@ from ruvera.ledger.deposits import OpenSet, list_checks
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
+from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.protocol.deposit_shares import decode_void_proof, verify_void_proof
 
 
 def judge_deposits_recorded(state: ElectionState, entry: DepositsRecorded) -> Verdict:
@@ -63,8 +65,15 @@ def judge_deposit_voided(state: ElectionState, entry: DepositVoided) -> Verdict:
     deposit = state.deposits.get_pending_deposit(entry.voter_index)
     if deposit is None:
         return Verdict(Rejection.DEPOSIT_NOT_PENDING)
-    verify_indexes([entry.trustee], state.manifest.trustee_count)
-    raise VerificationError("void proofs are not supported")
+    void, manifest = decode_void_proof(entry.proof), state.manifest
+    digest = compute_deposit_digest(manifest.digest, void.public)
+    if state.election_key is None or (digest, void.trustee_index) != (
+        deposit.digest,
+        entry.trustee,
+    ):
+        raise VerificationError("the void proof is for another deposit or trustee")
+    verify_void_proof(manifest, state.election_key, void)
+    return Verdict()
 
 
 def judge_set_opened(state: ElectionState, entry: SetOpened) -> Verdict:

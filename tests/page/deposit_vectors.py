@@ -1,0 +1,113 @@
+"""Vectors of an election with trustees: deposits, and the reactions of voter 0's device."""
+
+from msgspec.structs import replace
+
+from ruvera.crypto.group import encode_scalars
+from ruvera.election.credentials import format_code
+from ruvera.election.manifest import encode_manifest
+from ruvera.page.site import pin_manifest
+from ruvera.protocol import frames
+from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.serialization import encode
+from tests.page.device_vectors import MEMBER_COUNT, Recorder
+from tests.support.clusters import LocalVoter, ScriptedCluster, create_open_ledger, create_welcome
+from tests.support.deposit_ballots import create_test_deposit, open_test_share, record_test_deposits
+
+EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
+
+
+def create_ledger():
+    return create_open_ledger(4, 30, option_count=3, trustee_count=5, trustee_threshold=4)
+
+
+def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.Deposited:
+    deposit = recorder.voters[0].deliver_frame(request)
+    return frames.Deposited(record_test_deposits(recorder.ledger, deposit))
+
+
+def record_exclusive_deposit(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    ledger = recorder.ledger
+    recorder.add_valid("exclusive request", EXCLUSIVE)
+    recorder.add_valid("fallback request", FALLBACK)
+    recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
+    recorder.add_valid("roster after a fallback", FALLBACK, cluster.roster)
+    recorder.add_valid("heartbeat for a set", frames.Waiting(5000, False, frames.WaitReason.SET))
+    proof = prove_deposit(recorder, EXCLUSIVE)
+    recorder.add_valid("repeated request", FALLBACK)
+    recorder.add_valid("request of another choice", FALLBACK, choice=1)
+    recorder.add_valid("one proof after a restart", proof)
+    recorder.add_valid("two proofs after a restart", proof, proof)
+    recorder.add_valid("two proofs after another choice", proof, proof, choice=1)
+    recorder.add_invalid("proof at another index", frames.Deposited(replace(proof.entry, index=0)))
+    other = create_test_deposit(ledger.election, ledger.state.election_key, 20)
+    recorder.add_invalid(
+        "another voter's proof", frames.Deposited(record_test_deposits(ledger, other))
+    )
+    skipped = create_test_deposit(ledger.election, ledger.state.election_key, 0)
+    repeated = frames.Deposited(record_test_deposits(ledger, skipped))
+    recorder.add_valid("verdict that names the own deposit", repeated, repeated)
+    recorder.add_invalid("too few voters", frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+    ledger.end_grace()
+    grace_entry = ledger.prove_entry(len(ledger.log) - 1)
+    refusal = frames.Refused(frames.RefusalReason.CLOSED, grace_entry)
+    recorder.add_valid("refusal at the end of the grace", refusal, refusal)
+    ledger.close_election()
+    refusal = replace(refusal, entry=ledger.prove_entry(len(ledger.log) - 1))
+    recorder.add_valid("refusal at the close", refusal, refusal)
+    voter = recorder.voters[0] = LocalVoter(ledger, 0)
+    voter.apply_step(voter.load_device().open())
+    welcome = create_welcome(ledger, deposit_entry=proof.entry, grace_entry=grace_entry)
+    recorder.add_valid("one welcome with a deposit", welcome)
+    recorder.add_valid("two welcomes with a deposit", welcome, welcome)
+    welcome = replace(welcome, grace_entry=refusal.entry)
+    recorder.add_valid("welcomes with a deposit at the close", welcome, welcome)
+
+
+def record_seated_deposits(recorder: Recorder) -> None:
+    for name in ("own", "another"):
+        cluster = recorder.start_cluster()
+        cluster.collect_deals()
+        if name == "own":
+            recorder.add_valid("seated request", EXCLUSIVE, choice=0)
+            recorder.add_valid("seated request without a choice", FALLBACK)
+        cluster_id = cluster.cluster_id if name == "own" else None
+        recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster_id)
+        proof = prove_deposit(recorder, FALLBACK)
+        recorder.add_valid(f"proof with {name} cluster", proof, proof)
+
+
+def record_exposed_deposit(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    cluster.collect_deals()
+    cluster.abort_cluster()
+    recorder.add_valid("exposed request", EXCLUSIVE)
+    recorder.add_valid("roster of an exposed device", ScriptedCluster(recorder.voters).roster)
+    recorder.ledger.count_ballots([0, *range(20, 30)])
+    recorder.add_invalid("skipped deposit", prove_deposit(recorder, FALLBACK))
+
+
+def generate_deposit_vectors() -> dict:
+    recorder = Recorder(create_ledger)
+    record_exclusive_deposit(recorder)
+    record_seated_deposits(recorder)
+    record_exposed_deposit(recorder)
+    election, key = recorder.ledger.election, recorder.ledger.state.election_key
+    manifest, deposit = election.manifest, create_test_deposit(election, key, 0, 2)
+    indexes = range(manifest.trustee_count)
+    return {
+        "manifestFile": encode_manifest(manifest).decode(),
+        "manifest": pin_manifest(manifest, [f"servers/{item.name}" for item in manifest.servers]),
+        "electionKey": key.encode(),
+        "trusteeExchangeKeys": [
+            encode_scalars([item.exchange_key]) for item in election.trustee_identities
+        ],
+        "deposit": encode(deposit),
+        "digest": compute_deposit_digest(manifest.digest, deposit.public),
+        "shares": [encode_scalars(open_test_share(election, key, deposit, i)) for i in indexes],
+        "device": {
+            "code": format_code(election.credentials[0]),
+            "states": recorder.states,
+            "cases": recorder.cases,
+        },
+    }

@@ -1,0 +1,224 @@
+"""When a device deposits, what it may do afterwards, and what it tells the member."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.errors import VerificationError
+from ruvera.protocol import frames
+from ruvera.protocol.deposit import verify_deposit
+from ruvera.protocol.device import RECENT_RECEIPT_S
+from ruvera.protocol.device_state import decode_device_state
+from ruvera.protocol.outcome import Outcome
+from ruvera.serialization import encode
+from tests.support.clusters import (
+    LocalVoter,
+    ScriptedCluster,
+    create_open_ledger,
+    create_welcome,
+    start_voters,
+)
+from tests.support.deposit_ballots import create_test_deposit, record_test_deposits
+
+EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
+
+
+@pytest.fixture
+def ledger():
+    return create_open_ledger(4, 12, trustee_count=4)
+
+
+@pytest.fixture
+def cluster(ledger):
+    return ScriptedCluster(start_voters(ledger, range(10)))
+
+
+@pytest.fixture
+def voter(cluster):
+    return cluster.members[1]
+
+
+def deliver_from(device, gateway_name, frame):
+    device.gateway_name = gateway_name
+    return device.handle_frame(encode(frame))
+
+
+def deposit_and_prove(voter, request=EXCLUSIVE):
+    """Return a device that has just verified the proof of its deposit, and its step."""
+    device = voter.load_device()
+    deposit = voter.apply_step(device.handle_frame(encode(request)))
+    proof = frames.Deposited(record_test_deposits(voter.ledger, deposit))
+    step = device.handle_frame(encode(proof))
+    voter.apply_step(step)
+    return device, step
+
+
+def get_deposit_kind(voter):
+    return frames.decode_device_frame(voter.load_device().build_hello(0)).deposit_kind
+
+
+def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, voter):
+    assert get_deposit_kind(voter) is None
+    deposit = voter.deliver_frame(FALLBACK)
+    voter_key = ledger.election.roll.get_public_key(0)
+    verify_deposit(ledger.manifest, ledger.state.election_key, deposit, voter_key)
+    assert (deposit.public.join, deposit.public.is_exclusive) == (voter.join, False)
+    assert get_deposit_kind(voter) is frames.DepositKind.FALLBACK
+    voter.cast_ballot(0)
+    assert voter.deliver_frame(EXCLUSIVE) == deposit
+
+
+def test_election_without_trustees_has_no_deposit():
+    (voter,) = start_voters(create_open_ledger(voter_count=10), [0])
+    with pytest.raises(VerificationError, match="without trustees"):
+        voter.deliver_frame(FALLBACK)
+
+
+def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):
+    assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+    assert voter.deliver_frame(cluster.roster) is None
+    voter.apply_step(voter.load_device().give_up())
+    voter.cast_ballot(1)
+    assert get_deposit_kind(voter) is frames.DepositKind.EXCLUSIVE
+    assert voter.deliver_frame(ScriptedCluster(list(cluster.members.values())).roster) is None
+
+
+def test_deal_after_a_fallback_has_other_coefficients(cluster, voter):
+    commitment = voter.deliver_frame(FALLBACK).public.commitments
+    assert commitment not in voter.deliver_frame(cluster.roster).commitments
+
+
+def test_seated_device_makes_a_fallback_from_a_new_join_and_keeps_its_seat(cluster, voter):
+    cluster.collect_deals()
+    public = voter.deliver_frame(EXCLUSIVE).public
+    assert not public.is_exclusive
+    assert public.join.ballot.sealed_pad != voter.join.ballot.sealed_pad
+    assert len(voter.load_device().commitment_digests) == 2
+    cluster.certify_set(cluster.members)
+    assert isinstance(voter.deliver_frame(cluster.certificate), frames.Release)
+
+
+def test_exposed_device_joins_no_roster_and_makes_only_fallbacks(cluster, voter):
+    cluster.collect_deals()
+    cluster.abort_cluster()
+    assert voter.deliver_frame(ScriptedCluster(list(cluster.members.values())).roster) is None
+    assert not voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_dissolve_clears_the_exposure(cluster, voter):
+    cluster.collect_deals()
+    cluster.abort_cluster(cluster.collect_dissolves())
+    assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_damaged_state_makes_only_fallbacks(ledger):
+    voter = LocalVoter(ledger, 0)
+    voter.state = b"damaged"
+    voter.cast_ballot(0)
+    assert not voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_another_choice_shares_nothing_with_the_first_deposit(voter):
+    first = voter.deliver_frame(EXCLUSIVE).public
+    voter.cast_ballot(1)
+    device, _ = deposit_and_prove(voter)
+    second = decode_device_state(voter.state).deposit.public
+    assert first.join.ballot.sealed_pad != second.join.ballot.sealed_pad
+    assert first.ephemeral_key != second.ephemeral_key
+    assert first.commitments != second.commitments
+    assert "An earlier ballot with this code may count instead" in device.deposit_proof.message
+
+
+def test_proof_is_no_receipt(voter):
+    voter.wall_time_s += 2
+    device, step = deposit_and_prove(voter)
+    assert step.result is None
+    assert device.deposit_proof.cast_duration_s == 2
+    assert device.deposit_proof.message.startswith("Your ballot is deposited, and you may leave.")
+    result = device.give_up().result
+    assert (result.outcome, result.reason, result.receipt) == (
+        Outcome.VOTE_AGAIN,
+        "deposited",
+        None,
+    )
+
+
+def test_unproven_deposit_ends_without_a_claim(voter):
+    voter.deliver_frame(EXCLUSIVE)
+    assert voter.load_device().give_up().result.reason == "no_receipt"
+
+
+def test_exclusive_proof_erases_the_choice_and_the_deposit_stays_repeatable(voter):
+    deposit_and_prove(voter)
+    state = decode_device_state(voter.state)
+    assert state.encrypted_choice == state.attempt.encrypted_secrets == b""
+    voter.apply_step(voter.load_device().replace_join())
+    voter.cast_ballot(None)
+    assert voter.deliver_frame(FALLBACK) == state.deposit
+
+
+def test_fallback_proof_keeps_what_a_seat_needs(cluster, voter):
+    deposit_and_prove(voter, FALLBACK)
+    assert isinstance(voter.deliver_frame(cluster.roster), frames.Deal)
+
+
+@pytest.mark.parametrize("cause", ["delay", "restart", "another device"])
+def test_proof_that_a_recovery_may_have_dropped_needs_an_honest_server(ledger, voter, cause):
+    device = voter.load_device()
+    deposit = voter.apply_step(device.handle_frame(encode(EXCLUSIVE)))
+    if cause == "delay":
+        voter.wall_time_s += RECENT_RECEIPT_S
+    elif cause == "restart":
+        device = voter.load_device()
+    else:
+        deposit = create_test_deposit(ledger.election, ledger.state.election_key, 0)
+    proof = frames.Deposited(record_test_deposits(ledger, deposit))
+    for _ in range(2):
+        assert deliver_from(device, "first", proof).needs_agreement
+    assert device.deposit_proof is None
+    assert deliver_from(device, "second", proof).retry_after_s is None
+    assert device.deposit_proof.is_sole_ballot == (cause != "another device")
+
+
+@pytest.mark.parametrize("is_own_seat", [True, False])
+def test_seat_of_another_device_may_count_instead(ledger, cluster, voter, is_own_seat):
+    cluster.collect_deals()
+    ledger.open_cluster(range(10), cluster.cluster_id if is_own_seat else None)
+    assert deposit_and_prove(voter)[0].deposit_proof.is_sole_ballot == is_own_seat
+
+
+def test_entry_that_does_not_record_the_voter_is_no_proof(ledger, voter):
+    deposit = voter.deliver_frame(EXCLUSIVE)
+    other = create_test_deposit(ledger.election, ledger.state.election_key, 11)
+    with pytest.raises(VerificationError, match="no deposit of voter 0"):
+        voter.deliver_frame(frames.Deposited(record_test_deposits(ledger, other)))
+    ledger.count_ballots(range(10))
+    with pytest.raises(VerificationError, match=r"skipped .* counted"):
+        voter.deliver_frame(frames.Deposited(record_test_deposits(ledger, deposit)))
+
+
+def test_depositor_is_refused_only_once_the_election_is_closed(ledger, voter):
+    voter.deliver_frame(EXCLUSIVE)
+    device = voter.load_device()
+    with pytest.raises(VerificationError, match="after the deposit"):
+        deliver_from(device, "first", frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+    ledger.end_grace()
+    refusal = frames.Refused(frames.RefusalReason.CLOSED, ledger.prove_entry(len(ledger.log) - 1))
+    assert [deliver_from(device, name, refusal).result for name in "abcd"] == [None] * 4
+    ledger.close_election()
+    refusal = replace(refusal, entry=ledger.prove_entry(len(ledger.log) - 1))
+    assert deliver_from(device, "first", refusal).result is None
+    assert deliver_from(device, "second", refusal).result.reason == "closed"
+
+
+def test_new_device_learns_of_the_deposit_after_the_grace(ledger, voter):
+    entry = record_test_deposits(ledger, voter.deliver_frame(EXCLUSIVE))
+    ledger.end_grace()
+    grace_entry = ledger.prove_entry(len(ledger.log) - 1)
+    welcome = create_welcome(ledger, deposit_entry=entry, grace_entry=grace_entry)
+    device = LocalVoter(ledger, 0).load_device()
+    assert deliver_from(device, "first", welcome).needs_agreement
+    device.gateway_name = "second"
+    device.handle_look_up(encode(welcome))
+    assert deliver_from(device, "first", welcome).result is None
+    assert device.status.refusal is None
+    assert not device.deposit_proof.is_sole_ballot
