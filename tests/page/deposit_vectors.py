@@ -17,7 +17,9 @@ EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
 
 
 def create_ledger():
-    return create_open_ledger(4, 30, option_count=3, trustee_count=5, trustee_threshold=4)
+    return create_open_ledger(
+        7, 30, option_count=3, fault_limit=1, trustee_count=5, trustee_threshold=4
+    )
 
 
 def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.Deposited:
@@ -83,7 +85,8 @@ def record_exposed_deposit(recorder: Recorder) -> None:
     cluster.abort_cluster()
     recorder.add_valid("exposed request", EXCLUSIVE)
     recorder.add_valid("roster of an exposed device", ScriptedCluster(recorder.voters).roster)
-    recorder.ledger.count_ballots([0, *range(20, 30)])
+    recorder.start_cluster()
+    recorder.ledger.count_ballots(range(10))
     recorder.add_invalid("skipped deposit", prove_deposit(recorder, FALLBACK))
 
 

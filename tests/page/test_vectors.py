@@ -102,10 +102,21 @@ def test_receipt(vector):
         assert verify_receipt(MANIFEST, decode_receipt(vector["file"].encode())).ballot_count == 10
 
 
-@pytest.mark.parametrize("vector", VECTORS["device"]["cases"], ids=itemgetter("name"))
-def test_device(vector):
-    state = b64decode(VECTORS["device"]["states"][vector["stateIndex"]])
-    device = Device(MANIFEST, ELECTION_KEY, parse_code(VECTORS["device"]["code"]), state, Random(1))
+@pytest.mark.parametrize(
+    ("election", "vector"),
+    [
+        pytest.param(election, case, id=case["name"])
+        for election in (VECTORS, VECTORS["deposits"])
+        for case in election["device"]["cases"]
+    ],
+)
+def test_device(election, vector):
+    manifest = decode_manifest(election["manifestFile"].encode())
+    election_key = Point.decode(b64decode(election["electionKey"]))
+    state = b64decode(election["device"]["states"][vector["stateIndex"]])
+    device = Device(
+        manifest, election_key, parse_code(election["device"]["code"]), state, Random(1)
+    )
     server_frames = [b64decode(frame) for frame in vector["frames"]]
     reaction = observe_device(device, state, vector["choice"], server_frames, vector["timeS"])
     assert reaction == vector["expected"], (

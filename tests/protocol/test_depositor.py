@@ -24,7 +24,7 @@ EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
 
 @pytest.fixture
 def ledger():
-    return create_open_ledger(4, 12, trustee_count=4)
+    return create_open_ledger(7, 12, fault_limit=1, trustee_count=4)
 
 
 @pytest.fixture
