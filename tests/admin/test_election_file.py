@@ -13,6 +13,10 @@ PERIOD = "opens_at = 2030-03-01T08:00:00+02:00\ncloses_at = 2030-03-08T20:00:00+
 MOTION = 'question = "Amend?"\noptions = ["Yes", "No"]\nmotion_option = "Yes"\n'
 CHOICE = 'question = "Chair"\noptions = ["Kim", "Eva", "Olof"]\n'
 TABLE = "[[questions]]\n"
+TRANSLATED_CHOICE = (
+    'question = { sv = "Ordförande", en = "Chair" }\nseats = 1\n'
+    'options = ["Kim", "Eva", { sv = "Ingen", en = "LABEL" }]\n'
+)
 BILINGUAL = """question = { sv = "Godkänns bokslutet?", fi = "Hyväksytäänkö tilinpäätös?" }
 options = [{ sv = "Nej", fi = "Ei" }, { sv = "Ja", fi = "Kyllä" }]
 """
@@ -62,6 +66,9 @@ def test_top_level_keys_equal_one_table(load_questions):
             "no_winner",
         ),
         (CHOICE.replace("Olof", "Abstain") + "seats = 1", (3, 3, 7), "tied"),
+        (CHOICE.replace("Olof", "None of the above.") + "seats = 1", (3, 2, 7), "no_winner"),
+        (TRANSLATED_CHOICE.replace("LABEL", "None of the above"), (3, 2, 7), "no_winner"),
+        (TRANSLATED_CHOICE.replace("LABEL", "(Blank)"), (3, 3, 7), "tied"),
         (BILINGUAL + 'motion_option = "Ja"', (4, 5), "passed"),
         (BILINGUAL + 'motion_option = "Kyllä"', (5, 4), "rejected"),
     ],

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
+from string import punctuation
 
 import msgspec
 
@@ -179,16 +180,18 @@ def _assign_roles(
             if roles.setdefault(indexes[0], key) != key:
                 raise InputError(f"{reference!r} is in both {roles[indexes[0]]} and {key}")
     if is_choice:
-        _infer_roles(table, labels, roles)
+        _infer_roles(table, options, roles)
     _check_unstated_roles(table, labels, roles, is_choice=is_choice)
     return roles
 
 
-def _infer_roles(table: QuestionTable, labels: Sequence[str], roles: dict[int, str]) -> None:
-    for index, label in enumerate(map(normalize_label, labels)):
-        if label in _NONE_LABELS and "none_option" not in roles.values():
+def _infer_roles(table: QuestionTable, options: Sequence[Text], roles: dict[int, str]) -> None:
+    for index, option in enumerate(options):
+        texts = option.values() if isinstance(option, dict) else [option]
+        labels = {normalize_label(text).strip(f" {punctuation}") for text in texts}
+        if labels & _NONE_LABELS and "none_option" not in roles.values():
             roles.setdefault(index, "none_option")
-        elif label in _ABSTENTION_LABELS and table.abstention_options is None:
+        elif labels & _ABSTENTION_LABELS and table.abstention_options is None:
             roles.setdefault(index, "abstention_options")
 
 
