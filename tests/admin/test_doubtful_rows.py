@@ -169,6 +169,12 @@ def test_unusable_report_is_refused(run_command, file_name, text, message):
     assert message in run_command(f"{CHECK_COMMAND} --decisions {file_name}", 1).stderr
 
 
+@pytest.mark.parametrize("option", ["", "--pad-short-rows"])
+def test_quotation_marks_that_merge_two_rows_into_a_short_one_are_refused(run_command, option):
+    write_members('2001,"Ann\n2002"')
+    assert "line 12: " in run_command(f"{CHECK_COMMAND} {option}", 1).stderr
+
+
 @pytest.mark.parametrize("suffix", [".0", ".00", ",00"])
 def test_ids_with_a_spreadsheets_decimal_zeros_equal_the_clean_ones(tmp_path, suffix):
     path, member_ids = tmp_path / "members.csv", list(map(str, range(100, 110)))

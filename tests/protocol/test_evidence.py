@@ -90,7 +90,7 @@ def test_changed_dropped_or_duplicated_item_is_rejected(cluster, part_name, list
             verify_cluster(cluster, **{part_name: replace(part, **{list_name: variant})})
 
 
-@pytest.mark.parametrize("version", [0, 1, 3, 5])
+@pytest.mark.parametrize("version", [0, 1, 2, 3, 5])
 def test_version_that_the_manifest_does_not_allow_is_rejected(cluster, version):
     with pytest.raises(VerificationError, match=f"evidence has version {version}"):
         verify_cluster(cluster, draft=replace(cluster.draft, version=version))
