@@ -22,6 +22,7 @@ from tests.support.elections import OFFICER_KEY, create_test_election
 
 AMENDMENTS_PATH = Path(FIRST, "codes-amendments.csv")
 EVA = "--name 'Eva Berg' --email eva@example.org"
+KIM = "--name 'Kim Lind' --email kim@example.org"
 
 
 @pytest.fixture
@@ -411,14 +412,41 @@ def test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued(create_
     assert election.is_working(election.get_code(f"amend add X2 {EVA}", SECOND))
 
 
-def test_copy_repeats_an_addition_from_between_two_recoveries(election):
+@pytest.mark.parametrize("option", ["", "--allow-similar"])
+def test_copy_repeats_an_addition_from_between_two_recoveries(election, option):
     election.recover_ledger(0)
     election.run_command("amend resume --yes")
     code = election.get_code("amend add N1")
     election.recover_ledger(0)
     election.run_command("amend resume --yes")
-    assert election.get_code("amend add N1 --allow-similar", SECOND) == code
+    assert election.get_code(f"amend add N1 {option}", SECOND) == code
     assert election.is_working(code) and election.log.member_count == 13
+
+
+@pytest.mark.parametrize("option", ["", "--allow-similar"])
+@pytest.mark.parametrize("details", [KIM, "--name 'Kim Lind'", "--email kim@example.org"])
+def test_code_is_not_given_to_a_second_person_with_the_same_id(election, details, option):
+    code = election.get_code(f"amend add N1 {EVA}")
+    result = election.run_command(f"amend add N1 {details} {option}", 1, SECOND)
+    assert "another name and address" in result.stderr and code not in result.output
+    assert not Path(SECOND, "codes-amendments.csv").exists()
+
+
+@pytest.mark.parametrize(
+    "details", ["--name 'BERG, Éva'", "--name 'Eva Burg' --email EVA@example.org"]
+)
+def test_addition_is_repeated_with_its_name_or_its_address(election, details):
+    code = election.get_code(f"amend add N1 {EVA}")
+    assert election.get_code(f"amend add N1 {details}", SECOND) == code
+
+
+@pytest.mark.parametrize("command", ["reissue", "revoke", "remove"])
+def test_row_of_a_lost_addition_selects_no_other_person_with_its_id(election, command):
+    election.run_command(f"amend add N1 {EVA}", computer=SECOND)
+    election.recover_ledger(0)
+    code = election.get_code(f"amend add N1 {KIM}")
+    result = election.run_command(f"amend {command} N1", 1, SECOND)
+    assert "another name and address" in result.stderr and election.is_working(code)
 
 
 def test_member_tag_depends_on_the_officers_key_and_the_election(election):

@@ -11,7 +11,12 @@ from ruvera.admin import new_member
 from ruvera.admin.amendment_session import AmendmentSession, name_commit_on_failure
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
 from ruvera.admin.member import Member
-from ruvera.admin.officer_key import compute_member_tag, derive_added_credential
+from ruvera.admin.officer_key import (
+    compute_member_tag,
+    derive_added_credential,
+    generate_addition_nonce,
+    is_other_person,
+)
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.election.amendments import (
     NONCE_SIZE,
@@ -76,13 +81,14 @@ class Amender:
                 codes, log, member, other_cells, allows_similar=allows_similar or bool(addition)
             )
             if addition:
+                self._check_added_member(addition, member)
                 credential = derive_added_credential(key, addition.voter_index, addition.nonce)
                 self._stage_row(checked_member, other_cells, credential)
                 return log.get_history(addition.voter_index)[-1]
             if not allows_similar:
                 new_member.check_no_unknown_additions(codes, log)
                 new_member.check_no_unknown_addresses(codes, log, member, other_cells)
-            voter_index, nonce = log.index_count, token_bytes(NONCE_SIZE)
+            voter_index, nonce = log.index_count, generate_addition_nonce(key, member)
             credential = derive_added_credential(key, voter_index, nonce)
             self._stage_row(checked_member, other_cells, credential)
             return self._sign_change(log, AmendmentKind.ADD, member, voter_index, credential, nonce)
@@ -134,6 +140,9 @@ class Amender:
         latest = log.get_latest(self._compute_tag(row.member))
         voter_index = latest.voter_index if latest else row.find_voter_index(log)
         if voter_index is not None and log.is_member(voter_index):
+            addition = self._find_addition(log, row.member)
+            if addition and row.find_voter_index(log) != voter_index:
+                self._check_added_member(addition, row.member)
             # The code's checksum covers the voter index.
             row.derive_public_key(log.manifest)
             return row, voter_index
@@ -157,6 +166,15 @@ class Amender:
             return None
         first = log.get_history(latest.voter_index)[0]
         return first if first.kind is AmendmentKind.ADD else None
+
+    def _check_added_member(self, addition: Amended, member: Member) -> None:
+        """Raise InputError if `addition` gave the ID of `member` to another person."""
+        if is_other_person(self._session.officer_key, addition.nonce, member):
+            raise InputError(
+                f"amendment {addition.sequence} added the member_id {member.member_id!r} with "
+                "another name and address. If this is the same person, repeat that `amend add` "
+                "here with its --name or its --email; another person needs another ID"
+            )
 
     def _compute_tag(self, member: Member) -> bytes:
         session = self._session

@@ -3,20 +3,23 @@
 import hmac
 from pathlib import Path
 from random import Random
+from secrets import token_bytes
 
 import msgspec
 
-from ruvera.admin.member import IdentityRule
+from ruvera.admin.member import IdentityRule, Member, fold_search_text, split_name
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SEED_SIZE, SigningKey
 from ruvera.election import files
-from ruvera.election.amendments import MEMBER_TAG_SIZE
+from ruvera.election.amendments import MEMBER_TAG_SIZE, NONCE_SIZE
 from ruvera.election.credentials import SECRET_SIZE, Credential
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
 OFFICER_KEY_VERSION = 1
+_FIELD_MAC_SIZE = 4
+_SALT_SIZE = NONCE_SIZE - 2 * _FIELD_MAC_SIZE
 
 
 class _OfficerKeyFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,6 +62,29 @@ def compute_member_tag(manifest: Manifest, officer_key: SigningKey, member_id: s
     return hmac.digest(key, folded_id.encode(), "sha256")[:MEMBER_TAG_SIZE]
 
 
+def generate_addition_nonce(officer_key: SigningKey, member: Member) -> bytes:
+    """Return a random salt, followed by a MAC of the name and of the address of `member`."""
+    salt = token_bytes(_SALT_SIZE)
+    return salt + b"".join(_compute_field_macs(officer_key, salt, member))
+
+
+def is_other_person(officer_key: SigningKey, nonce: bytes, member: Member) -> bool:
+    """Return whether `member` differs from the addition with `nonce` in each field that both have.
+
+    The result is False if no field is stated in both.
+    """
+    salt = nonce[:_SALT_SIZE]
+    added_macs = (nonce[_SALT_SIZE:-_FIELD_MAC_SIZE], nonce[-_FIELD_MAC_SIZE:])
+    macs = _compute_field_macs(officer_key, salt, member)
+    empty_macs = _compute_field_macs(officer_key, salt, Member("", "", ""))
+    differences = [
+        added_mac != mac
+        for added_mac, mac, empty_mac in zip(added_macs, macs, empty_macs, strict=True)
+        if empty_mac not in (added_mac, mac)
+    ]
+    return bool(differences) and all(differences)
+
+
 def derive_added_credential(officer_key: SigningKey, voter_index: int, nonce: bytes) -> Credential:
     """Return the credential that the addition with `nonce` grants.
 
@@ -66,6 +92,15 @@ def derive_added_credential(officer_key: SigningKey, voter_index: int, nonce: by
     """
     secret = hash_fields("added-credential", officer_key.seed, nonce)[:SECRET_SIZE]
     return Credential(voter_index, secret)
+
+
+def _compute_field_macs(officer_key: SigningKey, salt: bytes, member: Member) -> list[bytes]:
+    key = hash_fields("member-field-key", officer_key.seed, salt)
+    fields = (" ".join(split_name(fold_search_text(member.name))), member.email.casefold())
+    return [
+        hmac.digest(key, f"{index}{field}".encode(), "sha256")[:_FIELD_MAC_SIZE]
+        for index, field in enumerate(fields)
+    ]
 
 
 def _read_key(path: Path) -> SigningKey:
