@@ -13,6 +13,7 @@ from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.roster_store import RosterStore
 from ruvera.node.coordinator.supervisor import Supervisor
+from ruvera.node.deposits.services import DepositServices
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.node.evidence.store import EvidenceStore
@@ -57,9 +58,13 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
+        self.deposits = DepositServices(context, placement, self.lifecycle)
+        self.trustee_service = self.deposits.trustee_service
         self.mirror_service = MirrorService(context, self.evidence_repair)
         rosters = RosterCache(context, RosterStore(context))
-        self.gateway = Gateway(context, placement, self.evidence, rosters, self.clock)
+        self.gateway = Gateway(
+            context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
+        )
         self.lobby = Lobby(
             context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded
         )
@@ -80,6 +85,7 @@ class TallyNode:
         self.context.replica.start()
         self.context.liveness.start()
         self.evidence_repair.start()
+        self.deposits.copier.start()
         self.gateway.start()
         self.lobby.start()
         self.coordinator.start()

@@ -11,6 +11,7 @@ from ruvera.election.checkpoint import verify_server_signature
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator import messages as coordinator_messages
+from ruvera.node.deposits import messages as deposit_messages
 from ruvera.node.evidence import messages as evidence_messages
 from ruvera.node.lifecycle import majority_time
 from ruvera.node.liveness import LivenessMonitor
@@ -43,6 +44,8 @@ RoutedMessage = (
     | evidence_messages.EvidenceStored
     | evidence_messages.EvidenceRequest
     | evidence_messages.EvidenceResponse
+    | deposit_messages.StoreDeposits
+    | deposit_messages.UploadAttested
     | majority_time.TimeRequest
     | majority_time.TimeReply
     | BarrierRequest

@@ -49,6 +49,7 @@ from ruvera.server.responses import (
 )
 from ruvera.server.state_reader import StateReader
 from ruvera.server.status import RefreshSchedule, StatusBuilder
+from ruvera.server.trustee_api import TrusteeAuthenticator, TrusteeHandlers
 
 # Each holds a ledger page and up to 64 copies of evidence.
 MAX_RECORD_DOWNLOADS = 4
@@ -63,7 +64,10 @@ def create_application(
     """Return the aiohttp application that serves the API of `node`."""
     reader = StateReader(node)
     handlers = _Handlers(node, reader, status_builder, metrics)
-    budget = ReaderBudget(lambda: node.context.state.phase is not Phase.DECRYPTED)
+    budget = ReaderBudget(
+        lambda: node.context.state.phase is not Phase.DECRYPTED,
+        TrusteeAuthenticator(node.context).authenticate_request,
+    )
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
     application[BUDGET_KEY] = budget
     application.on_response_prepare.append(
@@ -94,6 +98,7 @@ def create_application(
         CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
     )
     application.add_routes(MirrorHandlers(node, reader).list_routes())
+    application.add_routes(TrusteeHandlers(node, reader).list_routes())
     return application
 
 
@@ -130,7 +135,7 @@ class _Handlers:
             if blocker.code in (ROLLBACK_CODE, *CERTIFICATE_BLOCKER_CODES):
                 raise ApiError(503, blocker.code, blocker.message)
         # Operators wait for this endpoint before they replace the next disk.
-        if not self._node.evidence_repair.is_restored:
+        if not (self._node.evidence_repair.is_restored and self._node.deposits.copier.is_restored):
             raise self._reader.build_error(
                 503, "not_ready", "this server is restoring its evidence"
             )

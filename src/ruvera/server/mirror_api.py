@@ -9,17 +9,16 @@ from aiohttp import web
 from ruvera.api import mirror_messages as messages
 from ruvera.errors import VerificationError
 from ruvera.node.node import TallyNode
-from ruvera.serialization import Decoder, encode
+from ruvera.serialization import Decoder
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.fatal import call_or_abort
-from ruvera.server.reader_connection import read_large_body
-from ruvera.server.responses import ApiError, parse_integer
+from ruvera.server.request_body import defer_continue, read_binary_body, verify_content_length
+from ruvera.server.responses import ApiError, build_binary_response, parse_integer
 from ruvera.server.state_reader import StateReader
 
 # All waiting requests are answered at one commit, outside their turns.
 MAX_WAITING_POLL_COUNT = 32
 MAX_UPLOAD_COUNT = 16
-UPLOAD_TIMEOUT_S = 60.0
 
 _TOKEN_PATTERN = re.compile(r"[0-9a-f]{64}")
 _UPLOAD_DECODER = Decoder[messages.MirrorUpload](messages.MirrorUpload, "upload")
@@ -43,7 +42,7 @@ class MirrorHandlers:
             web.get(messages.LEDGER_PATH, self._get_ledger),
             web.get(messages.EVIDENCE_PATH, self._get_evidence),
             web.get(messages.DEMAND_PATH, self._get_demand),
-            web.post(messages.UPLOAD_PATH, self._post_upload, expect_handler=_defer_continue),
+            web.post(messages.UPLOAD_PATH, self._post_upload, expect_handler=defer_continue),
         ]
 
     async def _get_ledger(self, request: web.Request) -> web.Response:
@@ -54,7 +53,9 @@ class MirrorHandlers:
             with suppress(TimeoutError):
                 async with self._poll_slots, asyncio.timeout(messages.LEDGER_POLL_TIMEOUT_S):
                     await self._commit_event.wait()
-        return _build_response(call_or_abort(self._replica.mirror_transfer.build_slice, start))
+        return build_binary_response(
+            call_or_abort(self._replica.mirror_transfer.build_slice, start)
+        )
 
     async def _get_evidence(self, request: web.Request) -> web.Response:
         texts = request.query.get("indexes", "").split(",")
@@ -63,30 +64,26 @@ class MirrorHandlers:
             raise ApiError(400, "bad_request", message)
         indexes = [parse_integer("indexes", text) for text in texts]
         self._reader.get_ready_state()
-        return _build_response(call_or_abort(self._service.read_evidence, indexes))
+        return build_binary_response(call_or_abort(self._service.read_evidence, indexes))
 
     async def _get_demand(self, request: web.Request) -> web.Response:
         if not _TOKEN_PATTERN.fullmatch(token := request.query.get("token", "")):
             raise ApiError(400, "bad_request", "token must be 64 lowercase hexadecimal digits")
         if self._replica.is_replaying:
             raise self._reader.build_error(503, "not_ready", "this server is loading its ledger")
-        return _build_response(call_or_abort(self._service.handle_contact, bytes.fromhex(token)))
+        return build_binary_response(
+            call_or_abort(self._service.handle_contact, bytes.fromhex(token))
+        )
 
     async def _post_upload(self, request: web.Request) -> web.Response:
-        if not 0 < (request.content_length or 0) <= messages.MAX_BODY_BYTES:
-            message = f"Content-Length must be 1 to {messages.MAX_BODY_BYTES}"
-            raise ApiError(400, "bad_request", message)
+        verify_content_length(request, messages.MAX_BODY_BYTES)
         if not self._service.accepts_uploads:
             raise ApiError(409, "not_needed", "this server needs nothing from a mirror")
-        try:
-            async with asyncio.timeout(UPLOAD_TIMEOUT_S):
-                body = await read_large_body(request, self._uploads)
-        except (TimeoutError, ConnectionError) as error:
-            raise ApiError(400, "bad_request", "the request body is incomplete") from error
+        body = await read_binary_body(request, self._uploads)
         outcome = call_or_abort(self._handle_upload, body)
         if isinstance(outcome, VerificationError):
             raise ApiError(400, "invalid_upload", str(outcome))
-        return _build_response(outcome)
+        return build_binary_response(outcome)
 
     def _handle_upload(self, body: bytes) -> messages.MirrorDemand | VerificationError:
         """As for a peer's message, only a VerificationError does not stop the server."""
@@ -94,11 +91,3 @@ class MirrorHandlers:
             return self._service.handle_upload(_UPLOAD_DECODER.decode(body))
         except VerificationError as error:
             return error
-
-
-async def _defer_continue(_request: web.Request) -> None:
-    """Send no `100 Continue` yet: `read_large_body` does, once the upload is admitted."""
-
-
-def _build_response(body: object) -> web.Response:
-    return web.Response(body=encode(body), content_type="application/vnd.msgpack")

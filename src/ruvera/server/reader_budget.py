@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 
 from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.downloads import Download
-from ruvera.server.responses import REFUSAL_KEY, ApiError
+from ruvera.server.responses import REFUSAL_KEY, TRUSTEE_KEY, ApiError
 
 # A write counts once, although the handler and the transport each hold a copy.
 MAX_UNSENT_BYTES = 24 * 2**20
@@ -38,10 +38,14 @@ class ReaderBudget:
     """Gives each route a queue, and disconnects the longest stalled reader.
 
     A busy route cannot starve another, and a reader that keeps up never waits for a stalled one.
+    If `authenticate_request` sets TRUSTEE_KEY, the request has its trustee's queue instead.
     """
 
-    def __init__(self, is_limited: Callable[[], bool]) -> None:
+    def __init__(
+        self, is_limited: Callable[[], bool], authenticate_request: Callable[[web.Request], None]
+    ) -> None:
         self._scheduler = CpuScheduler(is_limited)
+        self._authenticate_request = authenticate_request
         self._routes_by_transport = WeakKeyDictionary[asyncio.Transport, set[str]]()
         self._waiting_count = 0
         self._unsent_sizes: dict[asyncio.Transport, int] = {}
@@ -51,6 +55,9 @@ class ReaderBudget:
         """Run `handler` in its route's turn, and send its response."""
         resource = request.match_info.route.resource
         route = UNKNOWN_ROUTE if resource is None else resource.canonical
+        self._authenticate_request(request)
+        if TRUSTEE_KEY in request:
+            route = f"trustee {request[TRUSTEE_KEY]}"
         response = web.StreamResponse()
         try:
             routes = self._routes_by_transport.setdefault(_get_transport(request), set())

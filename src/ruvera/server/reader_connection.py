@@ -92,6 +92,13 @@ class ReaderConnection(asyncio.Protocol):
             self._body_size = 0
             self._forward_request()
 
+    def move_to_pool(self, pool: ConnectionPool) -> None:
+        """Count this connection toward the limit of `pool` instead."""
+        if pool is not self._pool:
+            self._pool.remove_transport(self._transport)
+            self._pool = pool
+            pool.add_transport(self._transport)
+
     async def read_large_body(self, request: web.BaseRequest, pool: ConnectionPool) -> bytes:
         """Return a body of any size. A full `pool` evicts the upload that has stalled longest."""
         received_size = self._forwarded_size - self._find_body_offset()
@@ -142,6 +149,13 @@ async def read_large_body(request: web.BaseRequest, pool: ConnectionPool) -> byt
     if not isinstance(connection, ReaderConnection):
         raise ConnectionResetError("the reader has disconnected")
     return await connection.read_large_body(request, pool)
+
+
+def move_connection(request: web.BaseRequest, pool: ConnectionPool) -> None:
+    """Count the connection of `request` toward the limit of `pool`, unless it has closed."""
+    connection = request.transport and request.transport.get_protocol()
+    if isinstance(connection, ReaderConnection):
+        connection.move_to_pool(pool)
 
 
 async def dispatch_request(handler: RequestHandler, request: web.BaseRequest) -> web.StreamResponse:

@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 
 from ruvera.api.responses import MANIFEST_HEADER, ErrorResponse
 from ruvera.errors import RuveraError
+from ruvera.serialization import encode
 
 MAX_INDEX = 2**31 - 1
 RETRY_AFTER_S = 1
@@ -29,6 +30,8 @@ class ApiError(RuveraError):
 
 
 REFUSAL_KEY = web.RequestKey("refusal", ApiError)
+# The index of the trustee whose token the request has.
+TRUSTEE_KEY = web.RequestKey("trustee", int)
 
 
 def build_json_response(body: object, status: int = 200) -> web.Response:
@@ -36,6 +39,11 @@ def build_json_response(body: object, status: int = 200) -> web.Response:
     return web.Response(
         body=msgspec.json.encode(body), status=status, content_type="application/json"
     )
+
+
+def build_binary_response(body: object) -> web.Response:
+    """Return a response with `body` as MessagePack."""
+    return web.Response(body=encode(body), content_type="application/vnd.msgpack")
 
 
 def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INDEX) -> int:

@@ -45,8 +45,11 @@ class RefusalError(VerificationError):
 def get_final_index(state: ElectionState, voter_index: int) -> int | None:
     """Return the index of the entry after which no cluster opens, unless one reserves the voter.
 
-    A voter who has such an index and no receipt will never be counted.
+    A voter who has such an index and no receipt will never be counted. A set may count a
+    depositor until the close.
     """
+    if state.has_deposit(voter_index):
+        return state.closed_index
     if state.get_reserving_cluster(voter_index) is not None:
         return None
     return state.closed_index or state.grace_ended_index

@@ -16,6 +16,7 @@ from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway.admission import build_refusal, get_final_index
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.cast_deposits import CastDeposits
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.member_relay import MemberRelay
 from ruvera.node.gateway.session_state import State
@@ -68,6 +69,7 @@ class AdmittedCasts:
         evidence: EvidenceFetcher,
         rosters: RosterCache,
         availability: Availability,
+        deposits: CastDeposits,
     ) -> None:
         self._context = context
         self._runtime = context.runtime
@@ -75,6 +77,7 @@ class AdmittedCasts:
         self._evidence = evidence
         self._rosters = rosters
         self._availability = availability
+        self._deposits = deposits
         self._live_clock = LiveClock(context)
         self._deadlines = Deadlines(context.runtime, self._advance_attempt)
         self._attempts: dict[bytes, _Attempt] = {}
@@ -197,10 +200,15 @@ class AdmittedCasts:
         session.set_state(State.LOBBY)
         now_s = self._runtime.get_monotonic_s()
         expiry_s = self._compute_expiry_s(attempt, now_s)
-        if get_final_index(self._context.state, cast.voter_index):
-            # Without the officer no cluster could open, however many voters waited.
-            is_waived = self._context.state.is_officer_waived
-            reason = RefusalReason.CLOSED if is_waived else RefusalReason.TOO_FEW_VOTERS
+        state = self._context.state
+        if self._deposits.should_wait_for_set(cast) or (
+            now_s >= expiry_s and state.has_deposit(cast.voter_index)
+        ):
+            session.set_state(State.DEPOSITED)
+        elif get_final_index(state, cast.voter_index):
+            # Without the officer no cluster could open, and a deposit needs no other voter.
+            is_lack_of_voters = not state.is_officer_waived and not state.manifest.trustees
+            reason = RefusalReason.TOO_FEW_VOTERS if is_lack_of_voters else RefusalReason.CLOSED
             self._refuse_cast(cast, reason)
         elif now_s >= cast.last_seat_s:
             session.redirect(ROUND_TIMEOUT_S)  # The device's own deadline comes first.
@@ -209,6 +217,9 @@ class AdmittedCasts:
             self._context.replica.call_after_read_barrier(
                 lambda has_passed: self._handle_timeout_barrier(attempt, has_passed)
             )
+        elif not self._deposits.may_take_seat(cast):
+            tickets.withdraw()
+            self._deadlines.schedule_item(attempt, expiry_s)
         elif tickets.is_cut_off():
             # The ticket may have arrived by another route, so it stays while the device moves.
             tickets.reset()
@@ -229,7 +240,8 @@ class AdmittedCasts:
         cast = attempt.cast
         if cast.session.state is not State.TIMEOUT_BARRIER:
             return
-        is_reserved = self._context.state.get_reserving_cluster(cast.voter_index) is not None
+        state, voter = self._context.state, cast.voter_index
+        is_reserved = state.get_reserving_cluster(voter) is not None or state.has_deposit(voter)
         if not has_passed:
             cast.session.redirect()
         elif is_reserved or self._availability.is_delayed_by_outage(cast):
@@ -270,6 +282,7 @@ class AdmittedCasts:
             for join_id in message.join_ids
             if (attempt := self._attempts.get(join_id)) is None
             or (attempt.cluster_id or attempt.relay.cluster_id) is not None
+            or not self._deposits.may_take_seat(attempt.cast)
             or roster_due_s >= self._compute_expiry_s(attempt, roster_due_s)
             or not attempt.lock.acquire(sender, message.nonce)
         )

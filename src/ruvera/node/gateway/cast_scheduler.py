@@ -1,7 +1,7 @@
 """The order in which a gateway serves its devices, and evicts them.
 
 Seated members are served at once, other casts in the order in which they began, and open pages
-last. A full gateway evicts in the opposite order.
+last. A full gateway evicts in the opposite order, but first the devices that only wait for a set.
 """
 
 from math import inf
@@ -56,6 +56,7 @@ class CastScheduler:
         self._availability = availability
         self._sessions = sessions
         self._idle, self._queue, self._admitted = sessions.idle, sessions.queue, sessions.admitted
+        self._deposits = sessions.deposits
         self._load = load
         self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
         self._is_admission_scheduled = False
@@ -90,7 +91,11 @@ class CastScheduler:
             session.redirect(frames.MAX_BACKOFF_S)
         elif not self._availability.is_available():
             self._hold_or_redirect(cast)
-        elif self._has_seat(cast) or not self.is_overloaded:
+        elif (
+            self._has_seat(cast)
+            or self._deposits.should_wait_for_set(cast)
+            or not self.is_overloaded
+        ):
             self._admit_cast(cast)
         elif self._load.is_shedding_leader():
             session.redirect()
@@ -118,7 +123,9 @@ class CastScheduler:
         # A casting device returns before its turn, and is then queued ahead of later casts.
         drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
         delay_s = min(max(drain_s / 2, frames.MAX_BACKOFF_S), MAX_RETRY_DELAY_S)
-        if self._idle:
+        if self._sessions.deposited:
+            self._evict_session(next(iter(self._sessions.deposited)), MAX_RETRY_DELAY_S)
+        elif self._idle:
             # Otherwise, a surplus of open pages would keep evicting each other.
             delay_s = MAX_RETRY_DELAY_S if len(self._idle) > len(casts) else delay_s
             self._evict_session(next(iter(self._idle.open_frames)), delay_s)
@@ -167,6 +174,9 @@ class CastScheduler:
 
     def _admit_cast(self, cast: Cast) -> None:
         has_seat = self._has_seat(cast)
+        if not has_seat and self._deposits.should_wait_for_set(cast):
+            self._sessions.add_cast(cast, State.DEPOSITED)
+            return
         if cast.hello.cluster_id is None:
             if not has_seat:
                 admission.verify_period(self._clock)

@@ -9,12 +9,14 @@ from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
+from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway import admission, heartbeats
 from ruvera.node.gateway.admission_queue import AdmissionQueue
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.cast_deposits import CastDeposits
 from ruvera.node.gateway.cast_scheduler import CastScheduler
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
@@ -47,6 +49,7 @@ class Gateway:
         evidence: EvidenceFetcher,
         rosters: RosterCache,
         clock: ElectionClock,
+        recorder: DepositRecorder,
     ) -> None:
         self.deadlines = Deadlines(context.runtime, self._handle_deadline)
         self.max_frame_bytes = compute_max_device_frame_bytes(context.manifest)
@@ -59,8 +62,13 @@ class Gateway:
         self._outbox = DissolveOutbox(context)
         self._idle = IdleSessions(context, clock)
         self._queue = AdmissionQueue()
-        self._admitted = AdmittedCasts(context, placement, evidence, rosters, self._availability)
-        self._sessions = SessionTable(self._idle, self._queue, self._admitted)
+        self.deposits = CastDeposits(
+            context, recorder, clock, lambda: self.is_overloaded, self._advance_cast
+        )
+        self._admitted = AdmittedCasts(
+            context, placement, evidence, rosters, self._availability, self.deposits
+        )
+        self._sessions = SessionTable(self._idle, self._queue, self._admitted, self.deposits)
         self.load = LoadControl(context, placement, clock, self._availability, self._admitted)
         self._scheduler = CastScheduler(
             context, placement, clock, self._availability, self._sessions, self.load
@@ -149,6 +157,8 @@ class Gateway:
         elif cast := self._sessions.casts.get(session):
             if isinstance(frame, frames.Present):
                 self._admitted.advance_casts([cast])
+            elif isinstance(frame, frames.Deposit):
+                self.deposits.handle_deposit(cast, frame)
             elif isinstance(frame, frames.PresenceProof):
                 with admission.end_on_refusal(self._context, session, cast.voter_index):
                     admission.record_presence(self._context, cast, frame)
@@ -159,6 +169,9 @@ class Gateway:
                 if isinstance(frame, frames.Deal):
                     cast.dealt_cluster_id = frame.cluster_id
                 self._admitted.forward_reply(cast, frame, data)
+
+    def _advance_cast(self, cast: Cast) -> None:
+        self._admitted.advance_casts([cast])
 
     def _handle_deadline(self, session: Session) -> None:
         session.handle_deadline()
@@ -244,12 +257,13 @@ class Gateway:
                 self._admitted.advance_cluster(entry.subtotal.cluster_id)
             case entries.ClusterReassigned() | entries.ClusterAborted():
                 self._admitted.advance_cluster(entry.cluster_id)
-            case entries.GraceEnded() | entries.ElectionClosed():
+            case entries.GraceEnded() | entries.ElectionClosed() | entries.Recovered():
                 self._admitted.advance_casts(self._admitted)
             case Amended() if entry.kind is not AmendmentKind.EXTEND:
                 refusal = frames.Refused(RefusalReason.WRONG_CODE)
                 for cast in list(casts_by_voter.get(entry.voter_index, ())):
                     send_outcome(self._context, cast.session, refusal)
+        self.deposits.handle_entry(entry)
 
     def _send_receipt(self, receipt: Receipt, cluster_id: bytes) -> None:
         """A leader may have withheld this commit until after a recovery."""
@@ -283,5 +297,5 @@ class Gateway:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]
         for cast in [*self._admitted, *due_casts]:
             cast.session.redirect()
-        for session in list(self._idle.open_frames):
+        for session in [*self._sessions.deposited, *self._idle.open_frames]:
             session.redirect()

@@ -63,6 +63,8 @@ def build_heartbeat(
             reason = WaitReason.QUEUED if policy.is_available else WaitReason.OUTAGE
         case State.CLUSTER | State.EXCLUDING:
             reason = WaitReason.CLUSTER
+        case State.DEPOSITED:
+            reason = WaitReason.SET
         case _:
             reason = WaitReason.LOBBY
     default_ms = compute_next_frame_ms(policy.base_interval_s)

@@ -94,6 +94,7 @@ class IdleSessions:
             proof = context.electorate.prove_keys({voter_index: voter_key})
             receipt = build_receipt(context, voter_index)
         grace_index = get_final_index(context.state, voter_index) or schedule.grace_index
+        deposit = context.state.deposits.get_deposit(voter_index)
         opening_index = None if frame.has_election_key else schedule.opening_index
         welcome = frames.Welcome(
             next_frame_ms=compute_next_frame_ms(IDLE_INTERVAL_S),
@@ -107,5 +108,6 @@ class IdleSessions:
             grace_entry=self._get_proven_entry(grace_index, context.replica.checkpoint),
             receipt=receipt,
             busy_next_frame_ms=session.announce_load(),
+            deposit_entry=context.replica.prove_entry(deposit.ledger_index) if deposit else None,
         )
         session.send_frame(encode(welcome))

@@ -105,7 +105,7 @@ class Session:
         elif now_s >= self._heartbeat_due_s:
             # A device that vanished without a seat must not get one.
             is_reply_required = (
-                self.state in (State.QUEUED, State.LOBBY)
+                self.state in (State.QUEUED, State.LOBBY, State.DEPOSITED)
                 and self.request_s == inf
                 and now_s - self._last_progress_s >= heartbeats.MIN_WAIT_FOR_REPLY_S
             )

@@ -18,6 +18,7 @@ class State(IntEnum):
     CLUSTER = auto()  # the end of the cluster that seats or reserves the voter
     EXCLUDING = auto()  # the evidence of a cluster that has ended without the voter
     EXCLUDED = auto()  # the Hello of the next attempt
+    DEPOSITED = auto()  # a set, since the ledger has a deposit and the cast can get no seat
     OUTCOME_BARRIER = auto()  # the confirmation that no recovery has dropped the cast's outcome
     CLOSED = auto()
 
@@ -27,6 +28,7 @@ _AFTER_HELLO = {
     State.QUEUED,
     State.LOBBY,
     State.CLUSTER,
+    State.DEPOSITED,
     State.OUTCOME_BARRIER,
 }
 
@@ -35,14 +37,15 @@ TRANSITIONS: dict[State, set[State]] = {
     State.CONNECTED: {State.WELCOME_BARRIER, State.IDLE, *_AFTER_HELLO},
     State.WELCOME_BARRIER: {State.IDLE, *_AFTER_HELLO},
     State.IDLE: _AFTER_HELLO,
-    State.HELLO_BARRIER: {State.QUEUED, State.LOBBY, State.CLUSTER, State.OUTCOME_BARRIER},
-    State.QUEUED: {State.LOBBY, State.CLUSTER, State.OUTCOME_BARRIER},
-    State.LOBBY: {State.CLUSTER, State.TIMEOUT_BARRIER, State.OUTCOME_BARRIER},
+    State.HELLO_BARRIER: _AFTER_HELLO - {State.HELLO_BARRIER},
+    State.QUEUED: {State.LOBBY, State.CLUSTER, State.DEPOSITED, State.OUTCOME_BARRIER},
+    State.LOBBY: {State.CLUSTER, State.TIMEOUT_BARRIER, State.DEPOSITED, State.OUTCOME_BARRIER},
     State.TIMEOUT_BARRIER: {State.LOBBY, State.CLUSTER, State.OUTCOME_BARRIER},
     # A reserved voter whose device has no roster returns to the lobby if the cluster fails.
     State.CLUSTER: {State.LOBBY, State.EXCLUDING, State.OUTCOME_BARRIER},
     State.EXCLUDING: {State.EXCLUDED, State.OUTCOME_BARRIER},
     State.EXCLUDED: _AFTER_HELLO,
+    State.DEPOSITED: {State.OUTCOME_BARRIER},
     State.OUTCOME_BARRIER: set(),
     State.CLOSED: set(),
 }
@@ -62,7 +65,7 @@ PENDING = frozenset(
 # These count toward the concurrency limit.
 ADMITTED = frozenset({State.LOBBY, State.TIMEOUT_BARRIER, State.CLUSTER, State.EXCLUDING})
 # These have an authenticated join.
-CASTING = ADMITTED | {State.QUEUED}
+CASTING = ADMITTED | {State.QUEUED, State.DEPOSITED}
 
 
 def verify_transition(state: State, next_state: State) -> None:

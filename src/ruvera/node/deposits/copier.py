@@ -1,0 +1,155 @@
+"""Copies the ledger's waiting deposits to this server, and erases them all at the result.
+
+Nearly all deposits leave the ledger within a minute. Every server copies the few that stay, so they
+survive while any one disk does, and no server must know who substitutes for a lost holder.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import islice
+from math import inf
+
+from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT
+from ruvera.ledger.pending_deposits import RecordedDeposit
+from ruvera.ledger.state import Phase
+from ruvera.node.context import NodeContext
+from ruvera.node.deposits.deposit_table import DepositTable
+from ruvera.node.deposits.holder import compute_max_batch_size
+from ruvera.node.deposits.messages import DepositCopies, DepositCopyRequest
+from ruvera.node.deposits.verification import summarize_deposit
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.runtime import ConditionalTimer, call_periodically
+
+COPY_DELAY_S = ROUND_TIMEOUT_S
+SCAN_INTERVAL_S = 5 * PEER_TIMEOUT_S
+# A scan reads the disk for at most this many deposits.
+MAX_SCANNED_COUNT = 2000
+# The wait after every server was asked for a deposit.
+SEARCH_INTERVAL_S = 2 * SCAN_INTERVAL_S
+
+
+@dataclass(slots=True)
+class _Search:
+    """`attempt_count` selects the next server to ask."""
+
+    deposit: RecordedDeposit
+    attempt_count: int = 0
+    due_s: float = -inf
+
+
+class DepositCopier:
+    """Sends one request on each tick, for as many deposits as a holder verifies at once.
+
+    `is_restored` becomes true once it has searched for every deposit that was waiting at its start.
+    """
+
+    def __init__(self, context: NodeContext, table: DepositTable) -> None:
+        self.is_restored = not context.manifest.trustees
+        self._context = context
+        self._table = table
+        self._batch_size = compute_max_batch_size(context.manifest)
+        # By digest. Each is of a waiting deposit, so the ledger's state bounds both.
+        self._first_seen_s: dict[bytes, float] | None = None
+        self._searches: dict[bytes, _Search] = {}
+        self._is_erased = False
+        self._timer = ConditionalTimer(
+            context.runtime, TICK_INTERVAL_S, self._send_request, lambda: bool(self._searches)
+        )
+        context.runtime.subscribe(DepositCopyRequest, self._handle_request)
+        context.runtime.subscribe(DepositCopies, self._handle_copies)
+
+    def start(self) -> None:
+        """Start the timer, in an election with trustees."""
+        if self._context.manifest.trustees:
+            call_periodically(self._context.runtime, SCAN_INTERVAL_S, self._scan_deposits)
+
+    def fetch_deposits(self, deposits: Iterable[RecordedDeposit]) -> None:
+        """Search for `deposits`, which this server lacks, before all others."""
+        searches = {item.digest: _Search(item) for item in deposits}
+        self._searches = searches | self._searches
+        self._timer.start()
+
+    def list_missing_deposits(self) -> list[RecordedDeposit]:
+        """Return the deposits that no server has sent when asked."""
+        return [item.deposit for item in self._searches.values() if self._has_asked_all(item)]
+
+    def _scan_deposits(self) -> None:
+        context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        if not context.replica.is_ready or self._is_erased:
+            return
+        if context.state.phase is Phase.DECRYPTED:
+            self._is_erased = self.is_restored = True
+            self._searches = {}
+            self._table.erase_all()
+            return
+        waiting = {deposit.digest: deposit for deposit in self._iterate_waiting_deposits()}
+        # After a start, the deposits may be old, and this disk may be empty.
+        known, new_s = self._first_seen_s or {}, -inf if self._first_seen_s is None else now_s
+        self._first_seen_s = times_s = {digest: known.get(digest, new_s) for digest in waiting}
+        self._searches = {key: item for key, item in self._searches.items() if key in waiting}
+        due_digests = (key for key, time_s in times_s.items() if now_s - time_s >= COPY_DELAY_S)
+        for digest in list(islice(due_digests, MAX_SCANNED_COUNT)):
+            times_s[digest] = inf  # No later scan visits it.
+            if not self._table.has_deposit(digest):
+                self._searches.setdefault(digest, _Search(waiting[digest]))
+        self._timer.start()
+        self.is_restored |= -inf not in times_s.values() and all(
+            map(self._has_asked_all, self._searches.values())
+        )
+
+    def _iterate_waiting_deposits(self) -> Iterator[RecordedDeposit]:
+        deposits = self._context.state.deposits
+        for open_set in deposits.open_sets.values():
+            yield from open_set.members
+        yield from deposits.pending.iterate_deposits()
+
+    def _send_request(self) -> None:
+        runtime, now_s = self._context.runtime, self._context.runtime.get_monotonic_s()
+        due_searches = [item for item in self._searches.values() if item.due_s <= now_s]
+        if not due_searches:
+            return
+        server = self._select_server(due_searches[0])
+        matching = (item for item in due_searches if self._is_candidate(item, server))
+        searches = list(islice(matching, self._batch_size))
+        for search in searches:
+            search.attempt_count += 1
+            is_last = search.attempt_count % self._count_attempts(search) == 0
+            search.due_s = now_s + (SEARCH_INTERVAL_S if is_last else PEER_TIMEOUT_S / 2)
+        runtime.send(server, DepositCopyRequest(tuple(item.deposit.digest for item in searches)))
+
+    def _select_server(self, search: _Search) -> int:
+        """Return each of the holders in turn, and then each server."""
+        context, holders = self._context, search.deposit.holders
+        attempt_index = search.attempt_count % self._count_attempts(search)
+        offset = attempt_index + context.runtime.server_index
+        if attempt_index < len(holders):
+            return holders[offset % len(holders)]
+        return offset % context.manifest.server_count
+
+    def _is_candidate(self, search: _Search, server: int) -> bool:
+        """Any holder serves the first attempt, so that deposits of many entries share a request."""
+        is_first_holder = not search.attempt_count and server in search.deposit.holders
+        return is_first_holder or self._select_server(search) == server
+
+    def _count_attempts(self, search: _Search) -> int:
+        return len(search.deposit.holders) + self._context.manifest.server_count
+
+    def _has_asked_all(self, search: _Search) -> bool:
+        return search.attempt_count >= self._count_attempts(search)
+
+    def _handle_request(self, sender: int, request: DepositCopyRequest) -> None:
+        if deposits := self._table.read_batch(request.digests):
+            self._context.runtime.send(sender, DepositCopies(deposits))
+
+    def _handle_copies(self, _sender: int, message: DepositCopies) -> None:
+        context, deposits = self._context, {}
+        for deposit in message.deposits[:MAX_DEPOSIT_BATCH_COUNT]:
+            digest = compute_deposit_digest(context.manifest.digest, deposit.public)
+            if digest in self._searches:
+                summarize_deposit(context, deposit)  # The digest covers no signature.
+                deposits[digest] = deposit
+        for digest in deposits:
+            del self._searches[digest]
+        if deposits:
+            self._table.write_deposits(deposits)

@@ -1,0 +1,63 @@
+"""This server's copies of deposits, by digest. They share the evidence table with clusters."""
+
+from collections.abc import Callable, Iterable
+
+from ruvera.api.trustee_messages import DEPOSIT_BATCH_BYTES
+from ruvera.protocol.frames import Deposit, PublicDeposit
+from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.serialization import Decoder, encode
+
+# The other keys of the table begin with a hash, which nobody can give these 17 bytes.
+_PREFIX = b"stored-deposit/1/"
+_DEPOSIT_PREFIX = _PREFIX + b"deposit/"
+_PUBLIC_PREFIX = _PREFIX + b"public/"
+
+_decode_deposit = Decoder[Deposit](Deposit, "stored deposit").decode
+_decode_public = Decoder[PublicDeposit](PublicDeposit, "stored deposit").decode
+
+
+class DepositTable:
+    """Holds only verified deposits. A public part is stored alone if a trustee has supplied it."""
+
+    def __init__(self, storage: Storage) -> None:
+        self._storage = storage
+
+    def has_deposit(self, digest: bytes) -> bool:
+        """Return whether the deposit with `digest` is stored with its shares."""
+        return self._storage.get(Table.EVIDENCE, _DEPOSIT_PREFIX + digest) is not None
+
+    def read_batch(self, digests: Iterable[bytes]) -> tuple[Deposit, ...]:
+        """Return the stored deposits among `digests`, until they reach DEPOSIT_BATCH_BYTES."""
+        deposits, byte_count = [], 0
+        for digest in digests:
+            if data := self._storage.get(Table.EVIDENCE, _DEPOSIT_PREFIX + digest):
+                deposits.append(_decode_deposit(data))
+                byte_count += len(data)
+                if byte_count >= DEPOSIT_BATCH_BYTES:
+                    break
+        return tuple(deposits)
+
+    def read_public(self, digest: bytes) -> PublicDeposit | None:
+        """Return the public part of the deposit with `digest`, if it is stored."""
+        if deposits := self.read_batch([digest]):
+            return deposits[0].public
+        data = self._storage.get(Table.EVIDENCE, _PUBLIC_PREFIX + digest)
+        return None if data is None else _decode_public(data)
+
+    def write_deposits(
+        self, deposits: dict[bytes, Deposit], on_durable: Callable[[], None] | None = None
+    ) -> None:
+        """Store `deposits` under their digests."""
+        writes = [
+            Put(Table.EVIDENCE, _DEPOSIT_PREFIX + digest, encode(deposit))
+            for digest, deposit in deposits.items()
+        ]
+        self._storage.write(writes, on_durable)
+
+    def write_public(self, digest: bytes, public: PublicDeposit) -> None:
+        """Store `public` under its `digest`."""
+        self._storage.write([Put(Table.EVIDENCE, _PUBLIC_PREFIX + digest, encode(public))])
+
+    def erase_all(self) -> None:
+        """Delete every deposit. The evidence of the sets keeps their members' public parts."""
+        self._storage.write([DeleteRange(Table.EVIDENCE, _PREFIX, _PREFIX + b"\xff")])

@@ -1,0 +1,84 @@
+"""A holder's side of deposits: it verifies, stores and attests what a gateway sends."""
+
+from collections import defaultdict
+from functools import partial
+from math import ceil
+
+from ruvera.election.deposit_entries import DepositsRecorded, compute_deposits_digest
+from ruvera.election.entries import Entry, Verdict
+from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE, compute_max_deposit_rate
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.node.deposits.deposit_table import DepositTable
+from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
+from ruvera.node.deposits.verification import get_election_key, summarize_deposit
+from ruvera.node.timing import CAST_DEADLINE_S, PEER_TIMEOUT_S
+from ruvera.protocol.frames import Deposit
+
+BATCH_INTERVAL_S = PEER_TIMEOUT_S / 4
+# An attested deposit is kept until the result, since its entry may commit at any time. So each
+# sender may store only this many full batches in QUOTA_WINDOW_S that the ledger does not record.
+MAX_UNRECORDED_BATCH_COUNT = 100
+QUOTA_WINDOW_S = CAST_DEADLINE_S
+
+
+def compute_max_batch_size(manifest: Manifest) -> int:
+    """Return the limit of one StoreDeposits, which bounds its bytes and its verification time."""
+    return min(MAX_DEPOSIT_BATCH_SIZE, ceil(compute_max_deposit_rate(manifest) * BATCH_INTERVAL_S))
+
+
+class DepositHolder:
+    """Attests deposits only after their fsync."""
+
+    def __init__(self, context: NodeContext, table: DepositTable) -> None:
+        self._context = context
+        self._table = table
+        self._max_batch_size = compute_max_batch_size(context.manifest)
+        # By sender: when each unrecorded deposit arrived, by its digest, oldest first.
+        self._arrival_times_s: defaultdict[int, dict[bytes, float]] = defaultdict(dict)
+        context.runtime.subscribe(StoreDeposits, self._handle_store)
+        context.machine.subscribe(self._handle_entry, DepositsRecorded)
+
+    def _handle_store(self, sender: int, message: StoreDeposits) -> None:
+        context = self._context
+        if not 0 < len(message.deposits) <= self._max_batch_size:
+            raise VerificationError(
+                f"a batch has {len(message.deposits)} deposits, expected 1 to "
+                f"{self._max_batch_size}"
+            )
+        if not context.replica.is_ready or context.state.grace_ended_index is not None:
+            return
+        self._verify_quota(sender)
+        summaries = [summarize_deposit(context, deposit) for deposit in message.deposits]
+        deposits: dict[bytes, Deposit] = {}
+        for summary, deposit in zip(summaries, message.deposits, strict=True):
+            deposits[summary.digest] = deposit
+            recorded = context.state.deposits.get_deposit(summary.voter_index)
+            if recorded is None or recorded.digest != summary.digest:
+                now_s = context.runtime.get_monotonic_s()
+                self._arrival_times_s[sender].setdefault(summary.digest, now_s)
+        election_key = get_election_key(context).encode()
+        digest = compute_deposits_digest(context.manifest.digest, election_key, summaries)
+        reply = UploadAttested(digest, context.identity.signing_key.sign(digest))
+        self._table.write_deposits(deposits, partial(context.runtime.send, sender, reply))
+
+    def _verify_quota(self, sender: int) -> None:
+        times_s = self._arrival_times_s[sender]
+        window_start_s = self._context.runtime.get_monotonic_s() - QUOTA_WINDOW_S
+        while times_s and times_s[oldest := next(iter(times_s))] < window_start_s:
+            del times_s[oldest]
+        if len(times_s) >= MAX_UNRECORDED_BATCH_COUNT * self._max_batch_size:
+            raise VerificationError(
+                f"the ledger has not recorded {len(times_s)} of its deposits "
+                f"from the last {QUOTA_WINDOW_S:.0f} s"
+            )
+
+    def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+        if not isinstance(entry, DepositsRecorded):
+            return
+        for summary in entry.deposits:
+            recorded = self._context.state.deposits.get_deposit(summary.voter_index)
+            if recorded is not None:
+                for times_s in self._arrival_times_s.values():
+                    times_s.pop(recorded.digest, None)

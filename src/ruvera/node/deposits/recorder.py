@@ -1,0 +1,142 @@
+"""Takes a gateway's verified deposits to their holders, and then to the ledger."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice
+from math import inf
+
+from ruvera.election.deposit_entries import (
+    DepositsRecorded,
+    DepositSummary,
+    compute_deposits_digest,
+)
+from ruvera.election.entries import Entry, Verdict, encode_entry
+from ruvera.node.context import NodeContext
+from ruvera.node.deposits.holder import BATCH_INTERVAL_S, compute_max_batch_size
+from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
+from ruvera.node.deposits.upload import Holders, Upload
+from ruvera.node.deposits.verification import get_election_key
+from ruvera.node.lobby.placement import Placement
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.protocol.frames import Deposit
+from ruvera.runtime import ConditionalTimer
+
+# Twice the usual reply time of a holder in another region.
+UPLOAD_TIMEOUT_S = 0.4 * PEER_TIMEOUT_S
+# The device then repeats its deposit on another gateway.
+BATCH_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
+# The unrecorded deposits of one gateway fill at most this many batches.
+MAX_BATCH_COUNT = 40
+# With fewer batches in progress, a deposit waits for no other.
+MIN_BATCH_COUNT_TO_WAIT = 2
+
+
+@dataclass(slots=True)
+class _Batch:
+    summaries: tuple[DepositSummary, ...]
+    upload: Upload
+    submitter: RetryingSubmitter
+    expires_at_s: float
+    payload: bytes | None = None
+
+
+class DepositRecorder:
+    """Finishes a deposit even if its device has left."""
+
+    def __init__(self, context: NodeContext, placement: Placement) -> None:
+        self._context = context
+        self._placement = placement
+        self._listeners: list[Callable[[list[int]], None]] = []
+        self._max_batch_size = compute_max_batch_size(context.manifest)
+        self._voters: set[int] = set()
+        self._queue: dict[DepositSummary, Deposit] = {}
+        self._batches: dict[bytes, _Batch] = {}
+        self._last_batch_s = -inf
+        self._timer = ConditionalTimer(
+            context.runtime, TICK_INTERVAL_S, self._handle_tick, lambda: bool(self._voters)
+        )
+        context.machine.subscribe(self._handle_entry, DepositsRecorded)
+
+    def __len__(self) -> int:
+        return len(self._voters)
+
+    def subscribe(self, listener: Callable[[list[int]], None]) -> None:
+        """Call `listener` with the voters of each batch that has a verdict or has timed out."""
+        self._listeners.append(listener)
+
+    def has_voter(self, voter_index: int) -> bool:
+        """Return whether a deposit of the voter is in progress."""
+        return voter_index in self._voters
+
+    def add_deposit(self, deposit: Deposit, summary: DepositSummary) -> None:
+        """Record `deposit`, unless the queue is full or has another deposit of its voter."""
+        is_full = len(self._voters) >= MAX_BATCH_COUNT * self._max_batch_size
+        if not is_full and summary.voter_index not in self._voters:
+            self._voters.add(summary.voter_index)
+            self._queue[summary] = deposit
+            self._timer.start()
+            self._start_due_batches()
+
+    def handle_attestation(self, sender: int, message: UploadAttested) -> None:
+        """Count `message` if it is for one of the batches."""
+        if batch := self._batches.get(message.digest):
+            batch.upload.handle_attestation(sender, message)
+
+    def _start_due_batches(self) -> None:
+        now_s = self._context.runtime.get_monotonic_s()
+        while self._queue and (
+            len(self._batches) < MIN_BATCH_COUNT_TO_WAIT
+            or len(self._queue) >= self._max_batch_size
+            or now_s - self._last_batch_s >= BATCH_INTERVAL_S
+        ):
+            self._last_batch_s = now_s
+            self._start_batch(tuple(islice(self._queue, self._max_batch_size)))
+
+    def _start_batch(self, summaries: tuple[DepositSummary, ...]) -> None:
+        context = self._context
+        election_key = get_election_key(context).encode()
+        digest = compute_deposits_digest(context.manifest.digest, election_key, summaries)
+        upload = Upload(
+            context,
+            self._placement,
+            StoreDeposits(tuple(map(self._queue.pop, summaries))),
+            digest,
+            partial(self._submit_batch, digest, election_key),
+            UPLOAD_TIMEOUT_S,
+            has_spares=not context.replica.lagging_servers or not self._placement.is_surging(),
+        )
+        expires_at_s = context.runtime.get_monotonic_s() + BATCH_TIMEOUT_S
+        self._batches[digest] = _Batch(summaries, upload, RetryingSubmitter(context), expires_at_s)
+
+    def _submit_batch(self, digest: bytes, election_key: bytes, holders: Holders) -> None:
+        batch = self._batches[digest]
+        batch.payload = encode_entry(DepositsRecorded(batch.summaries, election_key, *holders))
+        batch.submitter.submit_if_due(batch.payload)
+
+    def _handle_tick(self) -> None:
+        now_s = self._context.runtime.get_monotonic_s()
+        for digest, batch in list(self._batches.items()):
+            if now_s >= batch.expires_at_s:
+                self._finish_batch(digest)
+            elif batch.payload is None:
+                batch.upload.retry_if_due()
+            else:
+                batch.submitter.submit_if_due(batch.payload)
+        self._start_due_batches()
+
+    def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+        if self._batches and isinstance(entry, DepositsRecorded):
+            manifest_digest = self._context.manifest.digest
+            digest = compute_deposits_digest(manifest_digest, entry.election_key, entry.deposits)
+            batch = self._batches.get(digest)
+            # A holder could otherwise end the batch with a copy that has invalid attestations.
+            if batch is not None and batch.payload == encode_entry(entry):
+                self._finish_batch(digest)
+
+    def _finish_batch(self, digest: bytes) -> None:
+        voters = [summary.voter_index for summary in self._batches.pop(digest).summaries]
+        self._voters.difference_update(voters)
+        for listener in self._listeners:
+            listener(voters)

@@ -1,0 +1,76 @@
+"""Verifies the drafts of open sets in slices, so that peer clusters never wait for one."""
+
+import logging
+from collections import deque
+from collections.abc import Callable, Iterator
+from math import ceil
+
+from ruvera.errors import VerificationError
+from ruvera.ledger.deposits import OpenSet
+from ruvera.node.context import NodeContext
+from ruvera.node.deposits.holder import compute_max_batch_size
+from ruvera.node.deposits.verification import get_election_key, verify_public_part
+from ruvera.node.timing import FLUSH_DELAY_S
+from ruvera.protocol.deposit import VerifiedDeposit
+from ruvera.protocol.evidence import VerifiedSetDraft, decode_set_draft, verify_set_draft
+from ruvera.protocol.frames import PublicDeposit
+
+logger = logging.getLogger(__name__)
+
+# A slice then takes about 5 ms for any ballot.
+SLICES_PER_BATCH = 5
+
+
+class SetVerifier:
+    """Serves its jobs in turn, and verifies each deposit once. The callers bound their jobs."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._slice_size = ceil(compute_max_batch_size(context.manifest) / SLICES_PER_BATCH)
+        self._jobs: deque[tuple[bytes, Iterator[bool]]] = deque()
+        self._deposits_by_set: dict[bytes, dict[PublicDeposit, VerifiedDeposit]] = {}
+        context.machine.subscribe_commits(self._discard_ended_sets)
+
+    def verify_draft(
+        self, open_set: OpenSet, data: bytes, on_verified: Callable[[VerifiedSetDraft], None]
+    ) -> None:
+        """Call `on_verified` later, if `data` is a valid draft of `open_set` and that is open."""
+        if not self._jobs:
+            self._context.runtime.call_later(0, self._run_slice)
+        self._jobs.append((open_set.set_id, self._verify_slices(open_set, data, on_verified)))
+
+    def _verify_slices(
+        self, open_set: OpenSet, data: bytes, on_verified: Callable[[VerifiedSetDraft], None]
+    ) -> Iterator[bool]:
+        context, publics = self._context, decode_set_draft(data).deposits
+        if len(publics) != len(open_set.members):
+            raise VerificationError(
+                f"it has {len(publics)} deposits, expected {len(open_set.members)}"
+            )
+        deposits = self._deposits_by_set.setdefault(open_set.set_id, {})
+        for count, public in enumerate((item for item in publics if item not in deposits), 1):
+            deposits[public] = verify_public_part(context, public)
+            if count % self._slice_size == 0:
+                yield True
+        election_key = get_election_key(context)
+        draft = verify_set_draft(context.manifest, election_key, data, context.electorate, deposits)
+        if draft.set_id != open_set.set_id:
+            raise VerificationError(f"it is the draft of set {draft.set_id.hex()}")
+        on_verified(draft)
+
+    def _run_slice(self) -> None:
+        set_id, job = self._jobs[0]
+        try:
+            is_unfinished = set_id in self._context.state.deposits.open_sets and next(job, False)
+        except VerificationError as error:
+            logger.warning("dropped evidence of set %s: %s", set_id.hex(), error)
+            is_unfinished = False
+        self._jobs.popleft()
+        if is_unfinished:
+            self._jobs.append((set_id, job))
+        if self._jobs:
+            self._context.runtime.call_later(FLUSH_DELAY_S, self._run_slice)
+
+    def _discard_ended_sets(self) -> None:
+        for set_id in self._deposits_by_set.keys() - self._context.state.deposits.open_sets:
+            del self._deposits_by_set[set_id]

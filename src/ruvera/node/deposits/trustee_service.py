@@ -1,0 +1,74 @@
+"""What a server answers to trustees, apart from the transport. See docs/http-api.md."""
+
+from collections.abc import Iterable
+
+from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply, TrusteeShare
+from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
+from ruvera.election.deposit_entries import DepositVoided, TrusteeEntry
+from ruvera.election.entries import encode_entry, try_decode_entry
+from ruvera.ledger.rules import judge_entry
+from ruvera.node.context import NodeContext
+from ruvera.node.deposits.copier import DepositCopier
+from ruvera.node.deposits.deposit_table import DepositTable
+from ruvera.node.deposits.verification import verify_public_part
+from ruvera.node.timing import PEER_TIMEOUT_S
+from ruvera.node.token_bucket import TokenBucket
+from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
+from ruvera.protocol.frames import PublicDeposit
+
+MAX_ENTRIES_PER_S = 20.0
+
+
+class TrusteeService:
+    """The caller has authenticated `trustee_index`. Nothing here waits for a trustee."""
+
+    def __init__(self, context: NodeContext, table: DepositTable, copier: DepositCopier) -> None:
+        self._context = context
+        self._table = table
+        self._copier = copier
+        self._buckets = [
+            TokenBucket(context.runtime, PEER_TIMEOUT_S, lambda: MAX_ENTRIES_PER_S)
+            for _ in context.manifest.trustees
+        ]
+
+    def read_shares(self, trustee_index: int, digests: Iterable[bytes]) -> tuple[TrusteeShare, ...]:
+        """Return the trustee's part of this server's own copies among `digests`, up to a batch."""
+        manifest = self._context.manifest
+        return tuple(
+            TrusteeShare(deposit.public, get_encrypted_share(manifest, deposit, trustee_index))
+            for deposit in self._table.read_batch(digests)
+        )
+
+    def submit_entry(self, trustee_index: int, payload: bytes) -> SubmissionReply:
+        """Submit the trustee's own entry once, if the committed ledger would accept it."""
+        context = self._context
+        entry = try_decode_entry(payload) if len(payload) <= MAX_PAYLOAD_BYTES else None
+        if not isinstance(entry, TrusteeEntry | DepositVoided) or entry.trustee != trustee_index:
+            return SubmissionReply("not_own_entry")
+        if not context.replica.is_live:
+            return SubmissionReply("no_quorum")
+        if not self._buckets[trustee_index].take_token():
+            return SubmissionReply("rate_limited")
+        verdict = judge_entry(context.state, entry)
+        if verdict.is_accepted:
+            context.replica.submit(encode_entry(entry))
+        return SubmissionReply(verdict.rejection and str(verdict.rejection))
+
+    def exchange_public_deposits(self, publics: Iterable[PublicDeposit]) -> tuple[bytes, ...]:
+        """Store those of `publics` that an open set lacks, and return the digests still missing.
+
+        Raise VerificationError for an invalid one.
+        """
+        context = self._context
+        missing = {
+            deposit.digest: None
+            for deposit in self._copier.list_missing_deposits()
+            if context.state.deposits.get_set_id(deposit.voter_index) is not None
+            and self._table.read_public(deposit.digest) is None
+        }
+        for public in publics:
+            if (digest := compute_deposit_digest(context.manifest.digest, public)) in missing:
+                verify_public_part(context, public)
+                self._table.write_public(digest, public)
+                del missing[digest]
+        return tuple(missing)[:MAX_DEPOSIT_BATCH_COUNT]

@@ -1,0 +1,38 @@
+"""A server's verification of one deposit, against its own roll and ledger."""
+
+from ruvera.crypto.group import Point
+from ruvera.election.deposit_entries import DepositSummary
+from ruvera.errors import VerificationError
+from ruvera.node.context import NodeContext
+from ruvera.protocol.deposit import VerifiedDeposit, verify_deposit_shares, verify_public_deposit
+from ruvera.protocol.frames import Deposit, PublicDeposit
+from ruvera.protocol.roster import find_join_key
+
+
+def get_election_key(context: NodeContext) -> Point:
+    """Return the election key, or raise VerificationError if this ledger has none yet."""
+    if context.state.election_key is None:
+        raise VerificationError("a deposit arrived before the election key")
+    return context.state.election_key
+
+
+def verify_public_part(context: NodeContext, public: PublicDeposit) -> VerifiedDeposit:
+    """Verify `public` under the voter's current or superseded key that signed its join."""
+    voter_key = find_join_key(context.electorate, public.join.header)
+    return verify_public_deposit(
+        context.manifest, get_election_key(context), public, voter_key, context.verified_joins
+    )
+
+
+def summarize_deposit(context: NodeContext, deposit: Deposit) -> DepositSummary:
+    """Verify `deposit`, and return its part of a DepositsRecorded.
+
+    A superseded key is no error: the ledger skips that deposit, and records the others.
+    """
+    verify_deposit_shares(context.manifest, deposit)
+    public, header = deposit.public, deposit.public.join.header
+    digest = verify_public_part(context, public).digest
+    voter_key = find_join_key(context.electorate, header)
+    history = context.state.amendments.get_history(header.voter_index)
+    granted_key = voter_key if any(item.public_key == voter_key for item in history) else b""
+    return DepositSummary(header.voter_index, granted_key, public.is_exclusive, digest)
