@@ -50,11 +50,17 @@ groups:
       - alert: RuveraWarning
         expr: >
           count by (code)
-          (ruvera_condition{code=~"certificate_expiring|lagging_servers|evidence_missing"})
+          (ruvera_condition{code=~"certificate_expiring|lagging_servers|evidence_missing|deposits_missing|late_trustees"})
         for: 2m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.code }}; run `ruvera status`."
+      - alert: RuveraDepositsUncounted
+        expr: count by (code) (ruvera_condition{code=~"too_few_trustees|too_few_deposits"})
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.code }}; run `ruvera status`, and tell the officer."
       - alert: RuveraOverloaded
         expr: ruvera_overloaded == 1
         for: 1m

@@ -76,6 +76,8 @@ async def test_alerts_follow_the_loss_of_servers(deployment, tmp_path):
         ("ruvera_certificate_expiry_timestamp_seconds", "CertificateExpired"),
         ('ruvera_condition{code="certificate_not_yet_valid"}', "CertificateRejected"),
         ('ruvera_condition{code="certificate_untrusted"}', "CertificateRejected"),
+        ('ruvera_condition{code="late_trustees"}', "Warning"),
+        ('ruvera_condition{code="too_few_deposits"}', "DepositsUncounted"),
         ("ruvera_overloaded", "Overloaded"),
     ],
 )

@@ -85,7 +85,7 @@ class TallyNode:
         self.context.replica.start()
         self.context.liveness.start()
         self.evidence_repair.start()
-        self.deposits.copier.start()
+        self.deposits.start()
         self.gateway.start()
         self.lobby.start()
         self.coordinator.start()

@@ -203,6 +203,7 @@ class StatusBuilder:
                 "start a mirror, or the servers that are down with their disks"
             )
             yield Condition("evidence_missing", message)
+        yield from self._node.deposits.monitor.find_warnings()
         yield from self._find_certificate_warnings([item for item in servers if item.is_live])
 
     def _find_certificate_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:

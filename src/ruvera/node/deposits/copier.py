@@ -60,9 +60,8 @@ class DepositCopier:
         context.runtime.subscribe(DepositCopies, self._handle_copies)
 
     def start(self) -> None:
-        """Start the timer, in an election with trustees."""
-        if self._context.manifest.trustees:
-            call_periodically(self._context.runtime, SCAN_INTERVAL_S, self._scan_deposits)
+        """Start the timer."""
+        call_periodically(self._context.runtime, SCAN_INTERVAL_S, self._scan_deposits)
 
     def fetch_deposits(self, deposits: Iterable[RecordedDeposit]) -> None:
         """Search for `deposits`, which this server lacks, before all others."""

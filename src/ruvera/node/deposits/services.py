@@ -6,6 +6,7 @@ from ruvera.node.deposits.copier import DepositCopier
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.holder import DepositHolder
 from ruvera.node.deposits.messages import UploadAttested
+from ruvera.node.deposits.monitor import DepositMonitor
 from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.deposits.set_assembler import SetAssembler
 from ruvera.node.deposits.set_holder import SetHolder
@@ -20,6 +21,7 @@ class DepositServices:
     """One server's part in deposits and sets. Without trustees, none of them has any work."""
 
     def __init__(self, context: NodeContext, placement: Placement, lifecycle: Lifecycle) -> None:
+        self._context = context
         self.table = table = DepositTable(context.storage)
         verifier = SetVerifier(context)
         self.recorder = DepositRecorder(context, placement)
@@ -29,8 +31,15 @@ class DepositServices:
         self.set_assembler = SetAssembler(context, placement, table, self.copier, verifier)
         self.set_holder = SetHolder(context, verifier)
         self.abandonment = Abandonment(context, lifecycle.exchange)
+        self.monitor = DepositMonitor(context, lifecycle.clock, self.copier)
         self.trustee_service = TrusteeService(context, table, self.copier)
         context.runtime.subscribe(UploadAttested, self._handle_attestation)
+
+    def start(self) -> None:
+        """Start the timers."""
+        if self._context.manifest.trustees:
+            self.copier.start()
+            self.monitor.start()
 
     def _handle_attestation(self, sender: int, message: UploadAttested) -> None:
         self.recorder.handle_attestation(sender, message)

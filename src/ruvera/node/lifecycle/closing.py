@@ -66,6 +66,11 @@ class Closing:
             )
         if state.open_clusters:
             return f"closing waits for {format_count(len(state.open_clusters), 'open cluster')}"
+        if not state.deposits.is_settled:
+            return (
+                f"closing waits for {format_count(state.deposits.waiting_count, 'deposit')}; "
+                f"{state.manifest.trustee_threshold} trustees must run `ruvera trustee` together"
+            )
         if self._is_write_started and self._is_root_allowed is None:
             return (
                 "this server is writing the closing root to its key directory; if this lasts, "
