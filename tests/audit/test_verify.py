@@ -4,6 +4,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from ruvera.audit.record_reader import MAX_DOCUMENT_BYTES
 from ruvera.audit.verify import verify_record
 from ruvera.cli.main import main
 from ruvera.election.entries import Verdict, encode_verdict
@@ -57,7 +58,7 @@ def test_archive_with_removed_bytes_is_refused(record_writer, tmp_path):
 
 
 def test_oversized_line_is_refused(record_path):
-    (record_path / "ledger.jsonl").write_bytes(b" " * (5 << 20))
+    (record_path / "ledger.jsonl").write_bytes(b" " * (MAX_DOCUMENT_BYTES + 1))
     with pytest.raises(VerificationError, match="line 1 exceeds"):
         verify_record(record_path)
 

@@ -114,7 +114,7 @@ def find_amended_members(
 def write_non_voters(
     codes: CodesFile, log: AmendmentLog, voted_flags: bytes, path: Path, *, includes_codes: bool
 ) -> tuple[list[Path], Counter[CodeStatus]]:
-    """Write the uncounted members with a valid code. Return the paths and all uncounted ones."""
+    """Write the non-voters with a valid code. Return the paths and all non-voters' statuses."""
     codes.check_parts(log.manifest.roll_size)
     status_counts: Counter[CodeStatus] = Counter()
     list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))

@@ -1,5 +1,7 @@
 """JSON response bodies of the endpoints for amendments and the helpdesk."""
 
+from enum import IntEnum
+
 from msgspec import Struct
 
 from ruvera.election.amendments import Amended
@@ -32,7 +34,15 @@ class AwaitedRecovery(Struct, frozen=True):
     recoveries: tuple[PastRecovery, ...] = ()
 
 
+class VotedFlag(IntEnum):
+    """DEPOSITED means that the voter has a deposit that a set may still count."""
+
+    NONE = 0
+    COUNTED = 1
+    DEPOSITED = 2
+
+
 class VotedPage(Struct, frozen=True):
-    """GET /v1/voted. Byte i of `flags` is 1 if voter `start + i` is counted, and otherwise 0."""
+    """GET /v1/voted. Byte i of `flags` is the VotedFlag of voter `start + i`."""
 
     flags: bytes

@@ -81,6 +81,22 @@ class Condition(Struct, frozen=True):
     required_server_count: int | None = None
 
 
+class DepositStatus(Struct, frozen=True):
+    """`waiting_count` deposits are pending or in open sets, and sets have counted `counted_count`.
+
+    The pending ones fill no set without `missing_ballot_count` more exclusive deposits.
+    `awaited_trustees` are the names of those whose check, confirmation or release is needed.
+    """
+
+    waiting_count: int
+    needs_more_ballots: bool
+    missing_ballot_count: int
+    awaited_trustees: list[str]
+    open_set_count: int
+    counted_count: int
+    is_abandoned: bool
+
+
 class StatusResponse(Struct, frozen=True):
     """GET /v1/status. Fields from the ledger are None or empty until `is_ready`."""
 
@@ -121,6 +137,7 @@ class StatusResponse(Struct, frozen=True):
     election_time_s: UnixSeconds | None = None
     is_officer_waived: bool = False
     rollback_count: int | None = None
+    deposits: DepositStatus | None = None
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""
@@ -157,6 +174,7 @@ class ResultResponse(ElectionResult, frozen=True):
     grace_ended_at_s: UnixSeconds | None = None
     grace_ballot_count: int = 0
     rollback_count: int = 0
+    uncounted_deposit_count: int = 0
 
 
 class CheckpointResponse(Struct, frozen=True):
@@ -189,6 +207,7 @@ class StoredSubtotal(Struct, frozen=True):
     voter_indexes: list[int]
     commitments: list[str]
     ciphertexts: bytes
+    kind: Literal["peer", "set"] = "peer"
 
 
 class SubtotalPage(Struct, frozen=True):

@@ -9,6 +9,7 @@ from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
+from ruvera.ledger.deposits import UncountedReason
 from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S
 from ruvera.text.time_format import format_time, load_time_zone
 
@@ -54,6 +55,13 @@ class CertifiedRollback(msgspec.Struct, frozen=True):
     is_recovered: bool
 
 
+class CertifiedDeposit(msgspec.Struct, frozen=True):
+    """The last deposit of a voter who is not counted."""
+
+    voter_index: int
+    reason: UncountedReason
+
+
 class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """What a verified record establishes. Times are Unix seconds; digests are hexadecimal.
 
@@ -62,6 +70,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     entry that completes the decryption, since the ledger grows until the servers stop.
     `is_officer_waived` means that voting never resumed after a recovery. `rollbacks` alone
     covers the entries after `ledger_size` too, since a rollback may be noticed only then.
+    `set_ballot_count` is the number of counted ballots that were deposited with the trustees.
     """
 
     version: int = CERTIFICATE_VERSION
@@ -84,6 +93,10 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     recoveries: list[CertifiedRecovery]
     rollbacks: list[CertifiedRollback]
     is_officer_waived: bool
+    trustee_names: list[str] = []
+    trustee_threshold: int = 0
+    set_ballot_count: int = 0
+    uncounted_deposits: list[CertifiedDeposit] = []
     server_count: int
     malicious_server_count: int
     member_list_digest: str | None
@@ -121,6 +134,10 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             for index, size in state.rollbacks
         ],
         is_officer_waived=state.is_officer_waived,
+        trustee_names=[trustee.name for trustee in manifest.trustees],
+        trustee_threshold=manifest.trustee_threshold,
+        set_ballot_count=state.deposits.counted_count,
+        uncounted_deposits=[CertifiedDeposit(*item) for item in state.deposits.list_uncounted()],
         ledger_size=ledger_size,
         ledger_root=replay.tree.get_root(ledger_size).hex(),
     )

@@ -1,7 +1,7 @@
 """Verifies the clusters' signatures and proofs, which is nearly all of an audit's work."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple
@@ -41,21 +41,22 @@ def verify_all_evidence(
 
     When `items` yields a subtotal, `log` must hold exactly the amendments that precede it.
     """
-    tasks = ((item, _select_amendments(log, item.evidence)) for item in items)
+    tasks = ((item, _select_amendments(log, item)) for item in items)
     batches = split_into_batches(tasks, _SUBTOTALS_PER_TASK)
     verify_batch = partial(_verify_batch, encode_manifest(log.manifest), roll_path)
     return map_in_processes(verify_batch, batches, max_process_count)
 
 
-def _select_amendments(log: AmendmentLog, evidence: bytes) -> list[Amended]:
-    """Return the amendments of the roster's voters, so that a task does not carry all of them."""
+def _select_amendments(log: AmendmentLog, item: SubtotalEvidence) -> list[Amended]:
+    """Return the amendments of the roster's or set's voters, so that no task carries all."""
     if not log.entries:
         return []
-    try:
-        headers = decode_draft(decode_evidence(evidence).draft).headers
-    except VerificationError:
-        return []  # The worker reports it.
-    return [item for header in headers for item in log.get_history(header.voter_index)]
+    voters = set(item.entry.subtotal.voter_indexes)
+    # A set has no roster, and the worker reports malformed evidence.
+    with suppress(VerificationError):
+        headers = decode_draft(decode_evidence(item.evidence).draft).headers
+        voters.update(header.voter_index for header in headers)
+    return [amendment for voter in sorted(voters) for amendment in log.get_history(voter)]
 
 
 def _verify_batch(

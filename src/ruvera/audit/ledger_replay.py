@@ -168,15 +168,17 @@ class LedgerReplay:
         elif isinstance(entry, DecryptionShared) and not self.state.decryption_shares:
             yield "either this share or the set of subtotals that it decrypts was changed"
         elif isinstance(entry, ElectionClosed):
-            yield from _describe_open_clusters(list(self.state.open_clusters))
+            yield from _describe_open_clusters(
+                [*self.state.open_clusters, *self.state.deposits.open_sets]
+            )
 
     def _diagnose_subtotal(self, subtotal: Subtotal) -> Iterator[str]:
         state, line = self.state, self._next_evidence
         end_index = state.get_cluster_end_index(subtotal.cluster_id)
         if end_index is not None:
             yield f"it is duplicated or late: its cluster ended at ledger entry {end_index}"
-        elif subtotal.cluster_id not in state.open_clusters:
-            yield "the cluster_opened entry of its cluster is missing"
+        elif subtotal.cluster_id not in (*state.open_clusters, *state.deposits.open_sets):
+            yield "the cluster_opened entry of its cluster is missing, or its set_opened entry"
         elif line is not None and state.election_key is not None:
             try:
                 verify_evidence(
@@ -206,6 +208,9 @@ def describe_verdict(verdict: Verdict) -> str:
     """Return `verdict` in English."""
     if not verdict.is_accepted:
         return f"rejected ({verdict.rejection!r})"
+    if verdict.conflicts:
+        conflicts = (f"voter {item.voter_index}: {item.reason}" for item in verdict.conflicts)
+        return f"accepted with conflicts ({', '.join(conflicts)})"
     if verdict.unreserved_voters:
         return f"accepted without the voters {list(verdict.unreserved_voters)}"
     return "accepted as dissolved" if verdict.is_dissolved else "accepted"

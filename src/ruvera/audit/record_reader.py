@@ -23,7 +23,8 @@ from ruvera.errors import InputError, VerificationError
 
 T = TypeVar("T")
 
-MAX_DOCUMENT_BYTES = 4 << 20
+# A line holds up to 4 MiB of a set's evidence, in base64.
+MAX_DOCUMENT_BYTES = 6 << 20
 _READ_BUFFER_BYTES = 1 << 20
 _ZIP_ENCRYPTED_FLAG = 1
 

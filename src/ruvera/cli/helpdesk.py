@@ -1,5 +1,6 @@
 """The `helpdesk` commands."""
 
+from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path
 
@@ -9,6 +10,8 @@ from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
 from ruvera.admin.new_member import list_unknown_additions
+from ruvera.api.officer_responses import VotedFlag
+from ruvera.cli.api_query import query_api
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory
 from ruvera.cli.election_format import (
@@ -18,6 +21,7 @@ from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_op
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
+from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election.credentials import has_valid_checksum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -54,6 +58,8 @@ def look_up_member(
                 get_code_status(log, row, list_unknown_indexes)
                 if has_valid_checksum(row.code)
                 else CodeStatus.DAMAGED,
+                # A record is of a closed election, where no deposit waits.
+                partial(_has_waiting_deposit, manifest) if record_path is None else lambda _: False,
             )
             for row in rows
         ]
@@ -74,12 +80,30 @@ def _open_checked_source(manifest: Manifest, record_path: Path | None) -> Ledger
     return open_ledger_source(manifest, record_path)
 
 
-def _describe_vote(source: LedgerSource, voter_index: int | None, status: CodeStatus) -> str:
+def _has_waiting_deposit(manifest: Manifest, voter_index: int) -> bool:
+    if not manifest.trustees:
+        return False
+    [flag] = query_api(
+        manifest, None, lambda api: fetch_voted_flags(api, voter_index + 1, voter_index)
+    )
+    return flag == VotedFlag.DEPOSITED
+
+
+def _describe_vote(
+    source: LedgerSource,
+    voter_index: int | None,
+    status: CodeStatus,
+    has_waiting_deposit: Callable[[int], bool],
+) -> str:
     if voter_index is None or status in (CodeStatus.POSSIBLY_ADDED, CodeStatus.DAMAGED):
         # Another computer may have added the member again, at any index.
         return f"voted: unknown (code: {status.value})"
-    [receipt] = source.get_receipts([voter_index])
-    answer = "yes, the ballot is counted" if receipt else f"no (code: {status.value})"
+    # In this order, a deposit that is counted between the two queries is never reported as "no".
+    if has_waiting_deposit(voter_index):
+        answer = "deposited; the ballot waits to be counted, and has no receipt yet"
+    else:
+        [receipt] = source.get_receipts([voter_index])
+        answer = "yes, the ballot is counted" if receipt else f"no (code: {status.value})"
     return f"voted: {answer}\nvoter index: {voter_index}"
 
 
@@ -105,5 +129,7 @@ def export_non_voters(
     paths, counts = write_non_voters(codes, log, flags, output_path, includes_codes=with_codes)
     non_voter_count = counts.pop(CodeStatus.VALID, 0)
     click.echo(f"{format_count(non_voter_count, 'non-voter')} in {', '.join(map(str, paths))}")
+    if deposit_count := flags.count(VotedFlag.DEPOSITED):
+        click.echo(f"Note: {deposit_count:,} omitted (deposited, not yet counted)", err=True)
     for status, count in counts.items():
         click.echo(f"Note: {count:,} omitted (code: {status.value})", err=True)

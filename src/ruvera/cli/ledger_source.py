@@ -36,7 +36,7 @@ class LedgerSource(Protocol):
         """Return the committed amendments."""
 
     def get_voted_flags(self, index_count: int) -> bytes:
-        """Return one byte for each of `index_count` voters: 1 if it is counted, or else 0."""
+        """Return the VotedFlag of each of `index_count` voters."""
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         """Return the verified receipt of each voter, or None if it has none."""

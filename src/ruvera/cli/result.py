@@ -49,6 +49,8 @@ def show_result(
         return
     print_question_results(manifest.questions, result)
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
+    if result.uncounted_deposit_count:
+        print_line(f"Deposited ballots that were not counted: {result.uncounted_deposit_count:,}")
     if result.grace_ended_at_s is not None:
         end = format_time(result.grace_ended_at_s, load_time_zone(manifest.time_zone))
         print_line(f"Grace: ended {end}")

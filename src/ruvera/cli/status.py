@@ -7,7 +7,12 @@ from random import SystemRandom
 
 import click
 
-from ruvera.api.responses import CERTIFICATE_BLOCKER_CODES, ROLLBACK_CODE, StatusResponse
+from ruvera.api.responses import (
+    CERTIFICATE_BLOCKER_CODES,
+    ROLLBACK_CODE,
+    DepositStatus,
+    StatusResponse,
+)
 from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
@@ -86,6 +91,8 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         if any(question.rules.quorum_fraction for question in manifest.questions):
             suffix = f"; a decision needs {describe_quorums(manifest.questions, member_count)}"
         print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
+    if status.deposits is not None:
+        _print_deposits(status.deposits, is_open=status.phase == "open")
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
         print_line(f"Amended:  {', '.join(counts)}")
     if status.recovery_count:
@@ -97,6 +104,19 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
             f"Key:      {status.good_key_share_count} of {status.server_count} shares are known "
             f"to be good, and the result needs {status.majority}"
         )
+
+
+def _print_deposits(deposits: DepositStatus, *, is_open: bool) -> None:
+    parts = [f"{deposits.counted_count:,} counted"]
+    if deposits.is_abandoned:
+        parts.append("the others were abandoned")
+    else:
+        parts.append(f"{deposits.waiting_count:,} {'waiting' if is_open else 'uncounted'}")
+    if is_open and deposits.needs_more_ballots:
+        parts.append(f"a set needs {format_count(deposits.missing_ballot_count, 'more ballot')}")
+    if deposits.awaited_trustees:
+        parts.append(f"awaited trustees: {', '.join(deposits.awaited_trustees)}")
+    print_line(f"Deposits: {'; '.join(parts)}")
 
 
 def _print_conditions(status: StatusResponse) -> None:

@@ -27,6 +27,8 @@ FINAL_REJECTIONS: dict[str, str] = {
     AmendmentRejection.NOT_A_MEMBER: "the member was removed",
     AmendmentRejection.ALREADY_REVOKED: "the code is already revoked",
     AmendmentRejection.VOTER_COUNTED: "the member's ballot is already counted, and it stands",
+    AmendmentRejection.VOTER_DEPOSITED: "the member has deposited a ballot, which waits to be "
+    "counted and cannot be withdrawn",
 }
 
 

@@ -3,9 +3,9 @@
 Both change during voting, so honest servers' pages may differ. Each item needs its own agreement.
 """
 
-from functools import partial
+from functools import cache, partial
 
-from ruvera.api.officer_responses import VOTERS_PER_PAGE, AmendmentPage, VotedPage
+from ruvera.api.officer_responses import VOTERS_PER_PAGE, AmendmentPage, VotedFlag, VotedPage
 from ruvera.client.api import ApiClient
 from ruvera.election.amendments import Amended, AmendmentLog, verify_amendment
 from ruvera.election.receipt import verify_proven_entry
@@ -24,17 +24,17 @@ async def fetch_amendments(api: ApiClient, log: AmendmentLog) -> None:
             log.append(amendment)
 
 
-async def fetch_voted_flags(api: ApiClient, index_count: int) -> bytes:
-    """Return one byte for each of `index_count` voters: 1 if it is counted, and otherwise 0."""
+async def fetch_voted_flags(api: ApiClient, index_count: int, first_index: int = 0) -> bytes:
+    """Return the VotedFlag of each voter from `first_index` to `index_count`, exclusive."""
     flags = bytearray()
-    for start in range(0, index_count, VOTERS_PER_PAGE):
+    for start in range(first_index, index_count, VOTERS_PER_PAGE):
         flags += await api.fetch_agreed_value(
             f"/v1/voted?start={start}",
             VotedPage,
             partial(_check_voted_page, min(VOTERS_PER_PAGE, index_count - start)),
             partial(_find_agreed_flags, api.required_agreement_count),
         )
-    return bytes(flags[:index_count])
+    return bytes(flags[: index_count - first_index])
 
 
 def _verify_amendment_page(log: AmendmentLog, page: AmendmentPage) -> None:
@@ -67,15 +67,24 @@ def _find_agreed_amendments(
 
 
 def _check_voted_page(min_voter_count: int, page: VotedPage) -> None:
-    if not min_voter_count <= len(page.flags) <= VOTERS_PER_PAGE or max(page.flags) > 1:
+    if not min_voter_count <= len(page.flags) <= VOTERS_PER_PAGE or max(page.flags) > max(
+        VotedFlag
+    ):
         raise VerificationError(
-            f"got {len(page.flags)} flags, expected {min_voter_count} with the value 0 or 1"
+            f"got {len(page.flags)} flags, expected {min_voter_count} of at most {max(VotedFlag)}"
         )
 
 
 def _find_agreed_flags(required_count: int, pages: list[VotedPage]) -> bytes | None:
     """Return the flags if `required_count` pages agree on each of them."""
-    voted_counts = list(map(sum, zip(*(page.flags for page in pages), strict=False)))
-    if any(max(count, len(pages) - count) < required_count for count in set(voted_counts)):
+
+    @cache
+    def find_agreed_flag(flags: tuple[int, ...]) -> int | None:
+        # Honest servers may differ, and then the latest state wins.
+        candidates = (VotedFlag.COUNTED, VotedFlag.DEPOSITED, VotedFlag.NONE)
+        return next((flag for flag in candidates if flags.count(flag) >= required_count), None)
+
+    agreed_flags = list(map(find_agreed_flag, zip(*(page.flags for page in pages), strict=False)))
+    if None in agreed_flags:
         return None
-    return bytes(count >= required_count for count in voted_counts)
+    return bytes(flag or 0 for flag in agreed_flags)

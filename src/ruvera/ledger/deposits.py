@@ -132,6 +132,11 @@ class DepositState:
         return len(self._deposits)
 
     @property
+    def uncounted_count(self) -> int:
+        """The length of `list_uncounted`."""
+        return len(self._deposits) + len(self._abandoned_deposits) + len(self._deletion_reasons)
+
+    @property
     def reserve_size(self) -> int:
         """The exclusive deposits that a set must leave for the voters who may still need them."""
         voter_count = len(self._reserved_voters) + self.pending.unreserved_fallback_count

@@ -218,6 +218,7 @@ class _Handlers:
             grace_ended_at_s=state.grace_ended_at_s,
             grace_ballot_count=state.grace_ballot_count,
             rollback_count=len(state.rollbacks),
+            uncounted_deposit_count=state.deposits.uncounted_count,
         )
         return build_json_response(response)
 

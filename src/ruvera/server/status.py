@@ -17,6 +17,7 @@ from ruvera.election.limits import compute_opening_quorum
 from ruvera.ledger.state import Phase
 from ruvera.node.node import TallyNode
 from ruvera.server.announcements import Announcement
+from ruvera.server.deposit_status import build_deposit_status
 from ruvera.text.count_format import format_count
 
 CERTIFICATE_WARNING_DAYS = 14
@@ -103,6 +104,7 @@ class StatusBuilder:
             is_officer_waived=state.is_officer_waived,
             recovery_count=len(state.recoveries),
             rollback_count=len(state.rollbacks),
+            deposits=build_deposit_status(state),
             phase=state.phase.value,
             ballot_count=state.ballot_count,
             ledger_size=self._context.replica.committed_size,

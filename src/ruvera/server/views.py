@@ -51,7 +51,12 @@ def _build_stored_subtotal(context: NodeContext, ledger_index: int) -> StoredSub
     voters = list(subtotal.voter_indexes)
     commitments = [subtotal.get_commitment_digest(voter).hex() for voter in voters]
     return StoredSubtotal(
-        ledger_index, subtotal.cluster_id.hex(), voters, commitments, subtotal.ciphertexts
+        ledger_index,
+        subtotal.cluster_id.hex(),
+        voters,
+        commitments,
+        subtotal.ciphertexts,
+        "set" if context.state.deposits.is_set(subtotal.cluster_id) else "peer",
     )
 
 
