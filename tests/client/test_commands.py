@@ -19,6 +19,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from ruvera.api.responses import Condition
+from ruvera.cli.client_support import print_line
 from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import FileStateStore, MemoryStateStore, open_file_store
@@ -36,6 +37,7 @@ from tests.support.clusters import (
     create_receipt,
     start_voters,
 )
+from tests.support.deposit_ballots import DepositGateways
 from tests.support.elections import HOST
 
 UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
@@ -242,6 +244,7 @@ def test_vote_ends_while_a_write_of_its_state_stalls(ledger, tmp_path, monkeypat
 def test_vote_exits_while_a_name_lookup_hangs(ledger, tmp_path):
     script = """
 import socket, threading
+from ruvera.cli.client_support import print_line
 from ruvera.cli.main import main
 from ruvera.client import voter
 
@@ -418,3 +421,30 @@ def test_vote_ends_while_a_read_of_its_state_stalls(ledger, tmp_path, monkeypatc
     result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, "--choice", "option 1")
     has_ended.set()
     assert result.exit_code == 1 and "cannot read the device state" in result.stderr
+
+
+def test_interrupt_after_a_deposit_reports_no_receipt_and_the_vote_resumes(tmp_path, monkeypatch):
+    def interrupt_after_proof(text, **options):
+        print_line(text, **options)
+        if "Ctrl-C" in text:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    gateways = DepositGateways(create_open_ledger(voter_count=10, trustee_count=4))
+    gateways.ledger.election.write(tmp_path)
+    code = format_code(gateways.ledger.election.credentials[0])
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", gateways.open_connection)
+    monkeypatch.setattr("ruvera.cli.vote.print_line", interrupt_after_proof)
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        for options, expected_text in (
+            (["--choice", "option 1"], "Your ballot is deposited, and you may leave."),
+            (["--resume"], "Your ballot is deposited, and you may leave."),
+            (["--choice", "option 0"], "An earlier ballot with this code may count instead"),
+        ):
+            result = run_command(tmp_path, "vote", "--code", code, "--json", *options)
+            output = json.loads(result.stdout)
+            assert (result.exit_code, output["reason"], output["receipt"]) == (3, "deposited", None)
+            assert result.stderr.count(expected_text) == 1
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert gateways.deposit_count == 1

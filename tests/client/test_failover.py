@@ -27,6 +27,7 @@ from tests.support.clusters import (
     create_welcome,
     start_voters,
 )
+from tests.support.deposit_ballots import DepositGateways, create_test_deposit
 
 NEVER_S = 10_000
 
@@ -510,3 +511,44 @@ def test_hedges_of_a_slow_link_skip_no_region(network, live_region):
         return MockConnection([reply], 0.6)
 
     assert network.cast_ballot(create_connection).receipt
+
+
+@pytest.fixture
+def gateways():
+    return DepositGateways(create_open_ledger(9, 10, trustee_count=4))
+
+
+def cast_until_deadline(gateways, store=None):
+    """Return the result, and the one deposit proof that the progress has shown."""
+    network, progress = MockNetwork(gateways.ledger, Device), []
+    client = network.create_client(gateways.create_connection, store, on_progress=progress.append)
+    result = network.run_coroutine(client.cast(0))
+    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
+    (proof,) = {item.deposit_proof for item in progress} - {None}
+    return result, proof
+
+
+def test_member_may_leave_one_round_trip_after_the_request(gateways):
+    result, proof = cast_until_deadline(gateways)
+    assert proof.is_sole_ballot and proof.cast_duration_s == pytest.approx(4 * 0.07)
+    assert (result.outcome, result.reason) == (Outcome.VOTE_AGAIN, "deposited")
+    assert gateways.deposit_count == 1
+
+
+def test_agreement_on_an_earlier_deposit_takes_one_more_connection_time(gateways):
+    ledger = gateways.ledger
+    gateways.record_deposit(create_test_deposit(ledger.election, ledger.state.election_key, 0))
+    _, proof = cast_until_deadline(gateways)
+    assert not proof.is_sole_ballot and proof.cast_duration_s == pytest.approx(2 * 3 * 0.07)
+    assert gateways.deposit_count == 1
+
+
+def test_deposit_is_not_sent_unless_it_is_stored(gateways):
+    class FailingStore(MemoryStateStore):
+        def save(self, state):
+            if decode_device_state(state).deposit is not None:
+                raise OSError("no space left")
+
+    with pytest.raises(RuveraError, match="no space left"):
+        cast_until_deadline(gateways, FailingStore())
+    assert gateways.deposit_count == 0

@@ -1,5 +1,6 @@
 """Deposits with real ballots, and what honest servers and trustees make of them."""
 
+import asyncio
 from collections.abc import Container, Iterable, Sequence
 from random import Random
 
@@ -24,6 +25,7 @@ from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.evidence import encode_evidence, encode_set_draft, verify_set_draft
 from ruvera.protocol.join import prepare_join, sign_header
 from ruvera.serialization import encode
+from tests.support.clusters import create_welcome
 from tests.support.elections import TestElection
 from tests.support.ledgers import LedgerBuilder, sign_as_servers
 
@@ -123,3 +125,55 @@ def record_test_deposits(ledger: LedgerBuilder, *deposits: frames.Deposit) -> Pr
     entry = deposit_entries.DepositsRecorded(summaries, key, holders, attestations)
     assert ledger.append_entry(entry).is_accepted
     return ledger.prove_entry(len(ledger.log) - 1)
+
+
+class DepositGateways:
+    """Honest gateways of voter 0 that request an exclusive deposit, and never form a set."""
+
+    def __init__(self, ledger: LedgerBuilder) -> None:
+        self.ledger = ledger
+        self.entry: ProvenEntry | None = None
+        self.deposit_count = 0
+
+    def record_deposit(self, deposit: frames.Deposit) -> None:
+        self.entry = record_test_deposits(self.ledger, deposit)
+        self.deposit_count += 1
+
+    def answer_frame(self, frame: frames.DeviceFrame) -> frames.ServerFrame:
+        if isinstance(frame, frames.Open):
+            return create_welcome(self.ledger, deposit_entry=self.entry)
+        if isinstance(frame, frames.Deposit):
+            self.record_deposit(frame)
+        return frames.DepositRequest(True) if self.entry is None else frames.Deposited(self.entry)
+
+    def create_connection(self, _server) -> "DepositConnection":
+        return DepositConnection(self)
+
+    async def open_connection(self, server) -> "DepositConnection":
+        return self.create_connection(server)
+
+
+class DepositConnection:
+    """Answers each frame after one round trip, and otherwise sends heartbeats."""
+
+    round_trip_s = 0.07
+    connect_error = None
+
+    def __init__(self, gateways: DepositGateways) -> None:
+        self._gateways = gateways
+        self._answers = asyncio.Queue()
+
+    async def send(self, data: bytes) -> None:
+        self._answers.put_nowait(self._gateways.answer_frame(frames.decode_device_frame(data)))
+
+    async def receive(self) -> bytes:
+        try:
+            async with asyncio.timeout(1):
+                frame = await self._answers.get()
+        except TimeoutError:
+            frame = frames.Waiting(1250, False, frames.WaitReason.SET)
+        await asyncio.sleep(self.round_trip_s)
+        return encode(frame)
+
+    async def close(self) -> None:
+        self.is_open = False

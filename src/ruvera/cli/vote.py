@@ -37,6 +37,7 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.protocol.depositor import DepositProof
 from ruvera.protocol.device import Stage
 from ruvera.protocol.outcome import CastResult, Outcome, build_result
 from ruvera.text.time_format import format_time
@@ -56,6 +57,11 @@ _DEALT_BALLOT_NOTICE = (
     "Your earlier ballot is already with its cluster. It is counted, or may still be counted, and "
     "you will then get its receipt. The choice that you type now counts only if that ballot fails."
 )
+_DEPOSIT_NOTICE = (
+    "This device has sent an earlier ballot as a deposit. It may still be counted, and you will "
+    "then get its receipt instead of one for the choice that you type now."
+)
+_RECEIPT_COMMAND_NOTICE = " `ruvera receipt` fetches the receipt, on any device."
 _STAGE_DESCRIPTIONS = {
     Stage.JOINED: f"waiting for other voters; a cluster needs {MIN_SET_SIZE}",
     Stage.DEALT: "exchanging shares",
@@ -101,7 +107,8 @@ def cast_vote(
 ) -> None:
     """Cast a ballot and wait up to 5 minutes for its verified receipt.
 
-    Exits with 0 if there is a receipt, 3 if you must vote again, and 1 after a refusal or error.
+    Once it says that the ballot is deposited, you may press Ctrl-C. Exits with 0 if there is a
+    receipt, 3 if you must vote again or fetch it later, and 1 after a refusal or error.
     """
     prompt_stream = sys.stderr
     make_stderr_lossy()
@@ -112,7 +119,12 @@ def cast_vote(
     with open_file_store(state_directory, manifest, credential.voter_index) as store:
         try:
             client = VoterClient(
-                manifest, None, credential, store, region=region_index, on_progress=_print_progress
+                manifest,
+                None,
+                credential,
+                store,
+                region=region_index,
+                on_progress=_ProgressPrinter().print_progress,
             )
         except RuveraError as error:
             raise InputError(f"{store.path}: {error}") from error
@@ -128,7 +140,9 @@ def cast_vote(
             try:
                 result = asyncio.run_coroutine_threadsafe(client.cast(answers), loop).result()
             except (KeyboardInterrupt, RuveraError) as error:
-                raise _explain_failure(error) from None
+                if isinstance(error, RuveraError) or client.device.deposit_proof is None:
+                    raise _explain_failure(error) from None
+                result = build_result("deposited")
     is_unconfirmed = resume and result.reason == "unconfirmed_receipt"
     receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
     if is_unconfirmed and receipt is not None and client.device.is_receipt_omitted:
@@ -160,6 +174,8 @@ def _try_save_receipt(receipt: Receipt, output_path: Path) -> None:
 def _announce_earlier_ballot(client: VoterClient) -> None:
     if client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
         print_line(_DEALT_BALLOT_NOTICE, err=True)
+    elif client.device.has_sent_deposit and client.device.stage is not Stage.SAVED:
+        print_line(_DEPOSIT_NOTICE, err=True)
     elif client.device.has_stored_choice:
         print_line(_RESUME_NOTICE, err=True)
 
@@ -214,14 +230,26 @@ async def _stop_client(client: VoterClient) -> None:
     await client.close()
 
 
-def _print_progress(progress: CastProgress) -> None:
+class _ProgressPrinter:
+    """Prints each step until a deposit is proven. The member then need not follow the steps."""
+
+    def __init__(self) -> None:
+        self._printed_proof: DepositProof | None = None
+
+    def print_progress(self, progress: CastProgress) -> None:
+        if (proof := progress.deposit_proof) is None:
+            print_line(f"Not saved yet: {_describe_activity(progress)}", err=True)
+        elif proof != self._printed_proof:
+            self._printed_proof = proof
+            print_line(f"{proof.message} Waiting for the receipt; Ctrl-C leaves.", err=True)
+
+
+def _describe_activity(progress: CastProgress) -> str:
     if progress.is_queued:
-        activity = "the servers are busy; waiting in the queue"
-    elif progress.server is None or progress.stage not in _STAGE_DESCRIPTIONS:
-        activity = "connecting; this retries for up to 5 minutes"
-    else:
-        activity = f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
-    print_line(f"Not saved yet: {activity}", err=True)
+        return "the servers are busy; waiting in the queue"
+    if progress.server is None or progress.stage not in _STAGE_DESCRIPTIONS:
+        return "connecting; this retries for up to 5 minutes"
+    return f"{_STAGE_DESCRIPTIONS[progress.stage]} (through {progress.server.name})"
 
 
 def _print_result(
@@ -234,6 +262,8 @@ def _print_result(
             f" The voting period is {format_time(manifest.opens_at_s)}"
             f" to {format_time(closes_at_s)}."
         )
+    elif result.reason == "deposited":
+        message += _RECEIPT_COMMAND_NOTICE
     if use_json:
         fields = {"outcome": result.outcome, "reason": result.reason, "message": message}
         print_json({**fields, "receipt": summary})
