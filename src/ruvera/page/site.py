@@ -114,6 +114,10 @@ def pin_manifest(
             {"name": item.name, "region": item.region, "url": url, "signingKey": item.signing_key}
             for item, url in zip(manifest.servers, server_urls, strict=True)
         ],
+        "trustees": [
+            {"name": item.name, "exchangeKey": item.exchange_key} for item in manifest.trustees
+        ],
+        "releaseThreshold": manifest.release_threshold,
     }
 
 

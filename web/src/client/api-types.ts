@@ -27,6 +27,13 @@ const Conduct = z.object({
 });
 export type Conduct = z.output<typeof Conduct>;
 
+const Deposits = z.object({
+  waiting_count: Index,
+  needs_more_ballots: z.boolean(),
+  awaited_trustees: z.array(z.string()),
+});
+export type Deposits = z.output<typeof Deposits>;
+
 export const Status = z.extend(Conduct, {
   manifest_digest: z.string(),
   election_time_s: z.number(),
@@ -44,6 +51,7 @@ export const Status = z.extend(Conduct, {
     z.object({ code: z.string(), required_server_count: z.nullable(Index) }),
   ),
   refresh_after_s: z.number(),
+  deposits: z.nullish(Deposits),
 });
 export type Status = z.output<typeof Status>;
 

@@ -25,7 +25,7 @@ export class ExposureHistory {
     private readonly stateKey: string,
   ) {}
 
-  /** Returns the state `data` with the sums and the beginning of replaced codes and deleted states. */
+  /** Returns the state `data` with what replaced codes and deleted states have done. */
   async restoreExposureCount(data: Uint8Array | null): Promise<Uint8Array | null> {
     const marker = this.#getMemberMarker(this.stateKey);
     if (!(await marker.isClaimed())) await marker.claim();
@@ -44,6 +44,8 @@ export class ExposureHistory {
     for (const other of otherStates.filter((item) => item !== null)) {
       state.exposure_count = Math.max(state.exposure_count, countSums(other));
       state.began_in_time ||= other.began_in_time;
+      state.is_exclusive ||= other.is_exclusive;
+      state.deposit_count = Math.max(state.deposit_count, other.deposit_count);
     }
     return encodeDeviceState(state);
   }

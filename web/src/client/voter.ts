@@ -251,6 +251,7 @@ export class VoterClient {
     let step: Step;
     try {
       step = await this.persistStep(await device.handleFrame(frame));
+      if (step.needsAgreement) step = (await this.#seekAgreement(connection, frame)) ?? step;
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;
       console.info("Failing over to another server:", error);
@@ -262,7 +263,6 @@ export class VoterClient {
       }
       step = { retryAfterMs: 0 };
     }
-    if (step.needsAgreement) step = (await this.#confirmReceipt(connection)) ?? step;
     if (device.status && device.status !== status && !device.isActive && !step.result) {
       this.#onStatus?.(device.status);
     }
@@ -286,17 +286,29 @@ export class VoterClient {
     return step.result ?? null;
   }
 
-  /** Asks other servers at once. Returns the device's last step if enough agree with `gateway`. */
-  #confirmReceipt(gateway: Connection): Promise<Step | null> {
+  /** Asks other servers at once. Returns the device's last step if enough agree with `frame`. */
+  async #seekAgreement(gateway: Connection, frame: Uint8Array): Promise<Step | null> {
+    const { device } = this;
+    const previousProof = device.depositProof;
+    const isProven = () => device.depositProof !== previousProof;
     const { servers, faultLimit } = this.lookup.manifest;
     const rotation = new ServerRotation(servers.filter(({ name }) => name !== gateway.server.name));
-    return this.#lookUpReceipt(
+    const step = await this.#lookUpReceipt(
       rotation.listServers(Math.ceil(LOOK_UP_FACTOR * faultLimit)),
       HEDGE_DELAY_MS + CONNECT_ROUND_TRIP_COUNT * gateway.roundTripMs,
+      isProven,
     );
+    if (step || !isProven()) return step;
+    device.gatewayName = gateway.server.name;
+    return this.persistStep(await device.handleFrame(frame));
   }
 
-  async #lookUpReceipt(servers: Server[], timeoutMs: number): Promise<Step | null> {
+  /** Returns the device's final step, or null once `isDone` or after the last reply. */
+  async #lookUpReceipt(
+    servers: Server[],
+    timeoutMs: number,
+    isDone = () => false,
+  ): Promise<Step | null> {
     const { device } = this;
     const frame = encodeDeviceFrame(device.buildOpen());
     for await (const [server, reply] of iterateReplies(servers, frame, timeoutMs)) {
@@ -304,6 +316,7 @@ export class VoterClient {
       try {
         const step = await this.persistStep(await device.handleLookUp(reply));
         if (step.result || step.isFinalStatus) return step;
+        if (isDone()) break;
       } catch (error) {
         if (!(error instanceof VerificationError)) throw error;
       }

@@ -2,7 +2,14 @@
 
 import * as z from "zod/mini";
 import { VerificationError } from "../errors.ts";
-import { Bytes, Bytes32, decodeMessage, defineRecordPrefix, Index } from "../serialization.ts";
+import {
+  Bytes,
+  Bytes32,
+  decodeMessage,
+  defineRecord,
+  defineRecordPrefix,
+  Index,
+} from "../serialization.ts";
 import { DissolveProof } from "./cluster.ts";
 
 const ENTRY_VERSION = 5;
@@ -23,6 +30,17 @@ const Entry = z.union([
     absentVoters: z.array(Index),
     reportedVoters: z.array(Index),
   }),
+  defineRecordPrefix({
+    tag: z.literal("deposits_recorded"),
+    deposits: z.array(
+      defineRecord({
+        voterIndex: Index,
+        grantedKey: Bytes,
+        isExclusive: z.boolean(),
+        digest: Bytes32,
+      }),
+    ),
+  }),
   defineRecordPrefix({ tag: z.literal("grace_started"), closesAtMs: z.int() }),
   defineRecordPrefix({ tag: z.literal("grace_ended") }),
   defineRecordPrefix({ tag: z.literal("election_closed") }),
@@ -38,7 +56,14 @@ export function decodeEntry(payload: Uint8Array): Entry {
   return decodeMessage(Entry, payload.subarray(1), "ledger entry");
 }
 
-const Verdict = defineRecordPrefix({ rejection: z.nullable(z.string()) });
+const Verdict = defineRecordPrefix({
+  rejection: z.nullable(z.string()),
+  unreservedVoters: z.unknown(),
+  isDissolved: z.unknown(),
+  conflicts: z.optional(
+    z.array(defineRecord({ voterIndex: Index, reason: z.string(), reference: Bytes })),
+  ),
+});
 
 export function decodeVerdict(data: Uint8Array): z.output<typeof Verdict> {
   return decodeMessage(Verdict, data, "verdict");

@@ -29,5 +29,8 @@ export const Manifest = z.object({
   quorum: Index,
   faultLimit: Index,
   servers: z.array(Server),
+  trustees: z.array(z.object({ name: z.string(), exchangeKey: Base64Bytes })),
+  /** The number of trustees whose shares open a deposit. */
+  releaseThreshold: Index,
 });
 export type Manifest = z.output<typeof Manifest>;

@@ -15,7 +15,7 @@ import {
   encodeMessage,
   Index,
 } from "../serialization.ts";
-import { Deal, Join, Positions } from "./frames.ts";
+import { Deal, Deposit, Join, Positions } from "./frames.ts";
 import { PairKeys } from "./pair-keys.ts";
 import { Cluster } from "./roster.ts";
 
@@ -48,6 +48,9 @@ export type Attempt = z.output<typeof Attempt>;
 /**
  * Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk.
  * `cast_id` instead names the click that confirmed the choice.
+ *
+ * `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
+ * that `is_exclusive` has made such a deposit, and never deals.
  */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),
@@ -63,6 +66,9 @@ const DeviceState = z.object({
   began_in_time: z.boolean(),
   cast_id: z._default(z.nullable(z.string()), null),
   receipt_at_s: z._default(z.nullable(z.number()), null),
+  deposit: z._default(z.nullable(Deposit), null),
+  deposit_count: z._default(Index, 0),
+  is_exclusive: z._default(z.boolean(), false),
 });
 export type DeviceState = z.output<typeof DeviceState>;
 
@@ -117,6 +123,9 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
     began_in_time: false,
     cast_id: null,
     receipt_at_s: null,
+    deposit: null,
+    deposit_count: 0,
+    is_exclusive: false,
   };
 }
 
@@ -140,9 +149,9 @@ export function loadDeviceState(
   return stored;
 }
 
-/** Erases an undealt attempt and ends the cast. A dealt one stays, since it may be counted. */
+/** Ends the cast, and erases its deposit and an undealt attempt. A dealt one must be resolved. */
 export function eraseCast(state: DeviceState): void {
-  state.cast_at_s = null;
+  state.cast_at_s = state.deposit = null;
   state.cast_digests = [];
   if (!state.attempt?.seat) state.attempt = null;
 }
@@ -157,7 +166,8 @@ export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
   const state = decodeDeviceState(data);
   eraseCast(state);
   const hasBegun = state.began_in_time || state.began_at_s !== null;
-  if (state.receipt || (!hasBegun && !state.attempt && state.exposure_count === 0)) return null;
+  const hasBallot = state.attempt !== null || state.exposure_count > 0 || state.deposit_count > 0;
+  if (state.receipt || (!hasBegun && !hasBallot)) return null;
   return encodeDeviceState(state);
 }
 

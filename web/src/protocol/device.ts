@@ -6,8 +6,9 @@ import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { signMessage } from "../crypto/signing.ts";
 import { encodeAnswers } from "../election/ballot-layout.ts";
-import { verifyProvenEntry } from "../election/checkpoint.ts";
+import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
+import { verifyDepositProof } from "../election/deposit-proof.ts";
 import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import type { Manifest, Server } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
@@ -20,6 +21,14 @@ import {
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "./context.ts";
 import { declineRoster } from "./decline.ts";
+import { PreparedDeposit } from "./deposit.ts";
+import {
+  canDeal,
+  createDepositProof,
+  type DepositProof,
+  getDepositKind,
+  isOwnDeposit,
+} from "./depositor.ts";
 import {
   type Attempt,
   copyBeginTime,
@@ -47,15 +56,21 @@ import {
   type WaitReason,
   type Welcome,
 } from "./frames.ts";
-import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
+import {
+  createAttempt,
+  decodeRemainder,
+  type PreparedJoin,
+  prepareJoin,
+  replaceExchangeKey,
+} from "./join.ts";
 import { createSeat, Member } from "./member.ts";
 import { deriveCluster } from "./roster.ts";
-import { type BallotStatus, verifyPeriod, verifyWelcome } from "./welcome.ts";
+import { type BallotStatus, isFinalClose, verifyPeriod, verifyWelcome } from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
 // A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
 const MIN_EXPIRED_CAST_MS = 269_900;
-// A recovery may drop a receipt, and takes longer than this.
+// A recovery may drop a receipt or a deposit, and takes longer than this.
 export const RECENT_RECEIPT_MS = 15_000;
 // A voter who began in time by the device's clock may be this late by a gateway's.
 const CLOCK_TOLERANCE_MS = 5000;
@@ -64,7 +79,7 @@ const MIN_CLOCK_STEP_MS = 1000;
 const MAX_MISMATCH_COUNT = 16;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
-// From an honest server, each of these shows that the voter's cluster never opened or has ended.
+// From an honest server, each of these shows that no cluster or set can still count the ballot.
 const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "closed"];
 // An honest server that still runs another election or release sends these.
 export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
@@ -74,7 +89,7 @@ export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
 ];
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
-export type FailureReason = RefusalReason | "no_receipt" | "exposed";
+export type FailureReason = RefusalReason | "no_receipt" | "exposed" | "deposited";
 export type CastResult =
   | { reason: "saved" | "already_voted"; receipt: Receipt; details: ReceiptDetails }
   | { reason: FailureReason };
@@ -122,15 +137,19 @@ export class Device {
   gatewayName = "";
   /** The driver sets this once the count is final. No cast then waits for its deadline. */
   isCountFinal = false;
+  /** The voter's deposit, if the servers have proven one since the latest `open` or `cast`. */
+  depositProof: DepositProof | null = null;
   readonly #agreeingServers = new Map<string, Set<string>>();
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
   #closesAtS: number;
   #slotValues: number[] | null = null;
   #preparedJoin: PreparedJoin | null = null;
+  #preparedDeposit: PreparedDeposit | null = null;
   #isRefusalLate = false;
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
+  #depositedAtMs = -Infinity;
   #castStartedMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
@@ -234,7 +253,7 @@ export class Device {
 
   /** Forgets what earlier gateways said. A stored cast is suspended until `resume`. */
   open(): void {
-    this.status = null;
+    this.status = this.depositProof = null;
     this.isActive = false;
     this.#agreeingServers.clear();
   }
@@ -242,10 +261,13 @@ export class Device {
   /** Does one short part of the work that needs no choice. Returns false if none is left. */
   async prepareNextPart(): Promise<boolean> {
     const generator = this.#pendingGenerators.shift();
+    const mayDeposit = this.manifest.trustees.length > 0 && !this.#state.deposit;
     if (generator) {
       getWindowTable(generator);
     } else if (this.election && !this.#preparedJoin && !this.#state.attempt) {
       this.#preparedJoin = await prepareJoin(this.election, this.credential.voterIndex);
+    } else if (this.election && !this.#preparedDeposit && mayDeposit) {
+      this.#preparedDeposit = new PreparedDeposit(this.election);
     } else {
       return this.election?.precomputeCoefficient() ?? false;
     }
@@ -257,6 +279,7 @@ export class Device {
     const slotValues = encodeAnswers(this.manifest.questions, answers);
     const state = this.#state;
     eraseCast(state);
+    this.depositProof = null;
     state.cast_id = confirmation?.castId ?? null;
     if (state.receipt) return this.handleReceipt(state.receipt);
     if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
@@ -308,6 +331,7 @@ export class Device {
       earlierWaitMs,
       seatedMs: attempt.seat ? seatedMs : 0,
       gatewaySignature: await signMessage(signingKey, gatewayDigest),
+      depositKind: getDepositKind(this.#state),
     };
   }
 
@@ -350,27 +374,40 @@ export class Device {
     if (!this.isActive || !attempt || !this.election) {
       throw new VerificationError("the server sent a cluster's frame before the device's join");
     }
-    if (frame.tag === "decline_request") {
-      return {
+    let step: Step;
+    if (frame.tag === "deposit_request") {
+      step = await this.#sendDeposit(this.election, attempt, frame.isExclusive);
+    } else if (frame.tag === "deposited") {
+      step = await this.#handleDepositEntry(attempt, frame.entry);
+    } else if (frame.tag === "presence_request") {
+      step = await this.#provePresence(attempt, frame.challenge);
+    } else if (!canDeal(this.manifest, this.#state)) {
+      step = {}; // An honest lobby may have seated the join before its deposit.
+    } else if (frame.tag === "roster") {
+      step = await this.#handleRoster(this.election, attempt, frame);
+    } else if (frame.tag === "decline_request") {
+      step = {
         state: encodeDeviceState(this.#state),
         frame: await declineRoster(this.manifest.digest, attempt, frame.keys),
-        nextFrameMs: this.#defaultNextFrameMs,
       };
+    } else {
+      step = await this.#handleRequest(this.election, attempt, frame);
     }
-    const step = await (frame.tag === "roster"
-      ? this.#handleRoster(this.election, attempt, frame)
-      : frame.tag === "presence_request"
-        ? this.#provePresence(attempt, frame.challenge)
-        : this.#handleRequest(this.election, attempt, frame));
     return { ...step, nextFrameMs: this.#defaultNextFrameMs };
   }
 
-  /** Processes only the receipt, if any, in a server's answer to Open. */
+  /**
+   * Processes only the receipt or the deposit, if any, in a server's answer to Open.
+   *
+   * Once `depositProof` changes, the driver passes its gateway's frame to `handleFrame` again.
+   */
   async handleLookUp(data: Uint8Array): Promise<Step> {
     const frame = decodeServerFrame(data);
-    if (frame.tag !== "welcome" || !frame.receipt || !frame.voterKey) return {};
+    if (frame.tag !== "welcome" || !frame.voterKey) return {};
     if (!equalBytes(frame.voterKey, this.credential.signingKey.publicKey)) return {};
-    return this.#acceptReceipt(frame.receipt, frame.period);
+    if (frame.receipt) return this.#acceptReceipt(frame.receipt, frame.period);
+    if (frame.depositEntry) await this.#confirmDeposit(frame.depositEntry);
+    return {};
   }
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
@@ -387,7 +424,7 @@ export class Device {
    */
   async replaceJoin(): Promise<Step> {
     const state = this.#state;
-    if (!this.isActive || !state.attempt || state.attempt.seat) return {};
+    if (!this.isActive || !state.attempt?.encryptedSecrets.length) return {};
     state.attempt = await replaceExchangeKey(
       this.manifest,
       this.credential,
@@ -400,7 +437,7 @@ export class Device {
 
   /** Ends the cast at the client's own deadline. */
   giveUp(): FinalStep {
-    return this.#finishCast("no_receipt");
+    return this.#finishCast(this.depositProof ? "deposited" : "no_receipt");
   }
 
   #getBeginTimeS(): number {
@@ -446,6 +483,10 @@ export class Device {
     this.#busyNextFrameMs = welcome.busyNextFrameMs;
     const isOwnKey = voterKey !== null && equalBytes(voterKey, credential.signingKey.publicKey);
     if (receipt && isOwnKey) return this.#acceptReceipt(receipt, period);
+    const depositEntry = isOwnKey ? welcome.depositEntry : null;
+    if (depositEntry && !(await this.#confirmDeposit(depositEntry))) {
+      return { retryAfterMs: 0, needsAgreement: true };
+    }
     if (!this.election && openingEntry) {
       this.election = new ElectionContext(
         manifest,
@@ -459,7 +500,9 @@ export class Device {
       const provenPeriod = await verifyPeriod(manifest, welcome.graceEntry, this.#closesAtS);
       if (!isOwnKey) return this.#refuseIfConfirmed("wrong_code", period);
       // One server may omit the voter's receipt, or the extension that superseded the grace.
-      if (provenPeriod === "closed") return this.#refuseIfConfirmed("closed", period);
+      if (provenPeriod === "closed" && (!depositEntry || isFinalClose(welcome.graceEntry))) {
+        return this.#refuseClosed(welcome.graceEntry, period);
+      }
       if (provenPeriod === "grace" && this.#hasBegunLate(welcome)) {
         return this.#refuseIfConfirmed("too_late", period);
       }
@@ -488,20 +531,74 @@ export class Device {
 
   /** Creates a join if there is none, and the election key and the choice are known. */
   async #startAttempt(): Promise<void> {
-    const { election, credential } = this;
+    if (this.election) this.#state.attempt ??= await this.#createAttempt(this.election);
+  }
+
+  /** Returns a new join, or null if the choice is not known. */
+  async #createAttempt(election: ElectionContext): Promise<Attempt | null> {
+    const { manifest, credential } = this;
     const state = this.#state;
-    if (!election || state.attempt || this.#slotValues === null) return;
+    if (this.#slotValues === null) return null;
     const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
     this.#preparedJoin = null;
-    state.attempt = await createAttempt(
-      this.manifest,
-      credential,
-      state,
-      prepared,
-      this.#slotValues,
-    );
+    const attempt = await createAttempt(manifest, credential, state, prepared, this.#slotValues);
     state.attempt_count += 1;
-    state.cast_digests.push(computeCommitmentDigest(state.attempt.join.ballot));
+    state.cast_digests.push(computeCommitmentDigest(attempt.join.ballot));
+    return attempt;
+  }
+
+  async #sendDeposit(
+    election: ElectionContext,
+    attempt: Attempt,
+    isExclusiveRequested: boolean,
+  ): Promise<Step> {
+    if (this.manifest.trustees.length === 0) {
+      throw new VerificationError("the server requested a deposit in an election without trustees");
+    }
+    const state = this.#state;
+    if (!state.deposit) {
+      // The deal has erased the remainder of its join, which may also have an earlier choice.
+      const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
+      if (!undealt) return {};
+      const isExclusive =
+        (isExclusiveRequested || state.is_exclusive) && undealt.join.header.exposureCount === 0;
+      const secrets = await decryptSecrets(this.credential, undealt.encryptedSecrets);
+      const prepared = this.#preparedDeposit ?? new PreparedDeposit(election);
+      this.#preparedDeposit = null;
+      const remainder = decodeRemainder(election, secrets);
+      state.deposit = await prepared.createDeposit(undealt, remainder, isExclusive);
+      state.deposit_count += 1;
+      state.is_exclusive ||= isExclusive;
+      this.#depositedAtMs = Date.now();
+      this.#agreeingServers.clear(); // An earlier refusal says nothing about this deposit.
+    }
+    return { state: encodeDeviceState(state), frame: state.deposit };
+  }
+
+  async #handleDepositEntry(attempt: Attempt, entry: ProvenEntry): Promise<Step> {
+    const proof = await this.#confirmDeposit(entry);
+    if (!proof) return { retryAfterMs: 0, needsAgreement: true };
+    if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.manifest, this.#state)) {
+      // Only the proven deposit can count the choice, and the member may leave.
+      this.#slotValues = null;
+      attempt.encryptedSecrets = EMPTY_BYTES;
+    }
+    return { state: encodeDeviceState(this.#state) };
+  }
+
+  /**
+   * Counts one server's proof. Returns null unless the ledger has recently held its deposit.
+   *
+   * A proof that a recovery has dropped still verifies. That of a recent deposit is new.
+   */
+  async #confirmDeposit(entry: ProvenEntry): Promise<DepositProof | null> {
+    const { manifest, depositProof } = this;
+    const proven = await verifyDepositProof(manifest, entry, this.credential.voterIndex);
+    if (depositProof && equalBytes(depositProof.digest, proven.digest)) return depositProof;
+    const isNew = isOwnDeposit(this.#state, proven.digest) && isRecent(this.#depositedAtMs);
+    if (!isNew && this.#countAgreement(bytesToHex(proven.digest)) <= manifest.faultLimit)
+      return null;
+    return (this.depositProof = createDepositProof(this.#state, proven));
   }
 
   async #provePresence({ signingSeed }: Attempt, challenge: Uint8Array): Promise<Step> {
@@ -550,9 +647,9 @@ export class Device {
     if (this.#slotValues === null) return this.#finishCast("no_receipt");
     // A cast that was made after this join has not used its own sum yet.
     const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
-    if (hasUsedCast && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT) {
-      return this.#finishCast("exposed");
-    }
+    const isAtLimit =
+      this.manifest.trustees.length === 0 && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT;
+    if (hasUsedCast && isAtLimit) return this.#finishCast("exposed");
     await this.#startAttempt();
     if (mayBeGatewayFault(state.voter_index, entry)) {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
@@ -562,13 +659,18 @@ export class Device {
   }
 
   async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
-    if (this.#state.attempt?.seat && !REFUSALS_AFTER_DEAL.includes(reason)) {
-      throw new VerificationError(`unproven refusal after the deal: ${reason}`);
+    const seat = this.#state.attempt?.seat;
+    const hasSentDeposit = this.#state.deposit_count > 0;
+    if ((seat || hasSentDeposit) && !REFUSALS_AFTER_DEAL.includes(reason)) {
+      throw new VerificationError(
+        `unproven refusal after the ${seat ? "deal" : "deposit"}: ${reason}`,
+      );
     }
     const isClosed = (await verifyPeriod(this.manifest, entry, this.#closesAtS)) === "closed";
     if (reason === "closed" && !isClosed) {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
+    if (reason === "closed" && hasSentDeposit) return this.#refuseClosed(entry, null);
     if (reason === "too_few_voters") {
       this.#isRefusalLate = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
     }
@@ -594,6 +696,12 @@ export class Device {
       this.#isRefusalLate &&
       this.getCastDurationMs() + delayMs >= CAST_TIMEOUT_MS
     );
+  }
+
+  /** A deposit of any cast may be counted until the election closes. */
+  #refuseClosed(entry: ProvenEntry | null, period: Period | null): Step {
+    if (this.#state.deposit_count > 0 && !isFinalClose(entry)) return { retryAfterMs: 0 };
+    return this.#refuseIfConfirmed("closed", period);
   }
 
   #refuseIfConfirmed(reason: RefusalReason, period: Period | null): Step {
@@ -656,7 +764,7 @@ export class Device {
     state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
     if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
     state.receipt = receipt;
-    state.attempt = state.cast_at_s = this.#slotValues = null;
+    state.attempt = state.deposit = state.cast_at_s = this.#slotValues = null;
     this.isActive = false;
     const reason = isFromThisCast ? "saved" : "already_voted";
     return { state: encodeDeviceState(state), result: { reason, receipt, details } };

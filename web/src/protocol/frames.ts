@@ -111,7 +111,7 @@ export type RefusalReason = z.output<typeof RefusalReason>;
 const Period = z.enum(["before_opening", "open", "grace", "closed"]);
 export type Period = z.output<typeof Period>;
 
-const WaitReason = z.enum(["idle", "queued", "lobby", "cluster", "outage"]);
+const WaitReason = z.enum(["idle", "queued", "lobby", "cluster", "outage", "set"]);
 export type WaitReason = z.output<typeof WaitReason>;
 
 const Welcome = defineRecord({
@@ -159,6 +159,8 @@ const ServerFrame = z.union([
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
   defineRecord({ tag: z.literal("presence_request"), challenge: Bytes32 }),
   defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
+  defineRecord({ tag: z.literal("deposit_request"), isExclusive: z.boolean() }),
+  defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry }),
 ]);
 type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -169,6 +171,21 @@ export const Deal = defineClusterFrame("deal", {
   signature: Signature,
 });
 export type Deal = z.output<typeof Deal>;
+
+export const Deposit = defineRecord({
+  tag: z.literal("deposit"),
+  public: defineRecord({
+    join: Join,
+    isExclusive: z.boolean(),
+    commitments: Bytes,
+    ephemeralKey: Bytes,
+    ephemeralProof: Bytes,
+    shareDigests: Bytes,
+    signature: Signature,
+  }),
+  shares: Bytes,
+});
+export type Deposit = z.output<typeof Deposit>;
 
 const DeviceFrame = z.union([
   defineRecord({
@@ -189,8 +206,10 @@ const DeviceFrame = z.union([
     earlierWaitMs: Index,
     seatedMs: Index,
     gatewaySignature: Bytes,
+    depositKind: z.nullable(z.enum(["exclusive", "fallback"])),
   }),
   Deal,
+  Deposit,
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),
   defineClusterFrame("release", { partialSum: Bytes }),
   defineClusterFrame("complaint", {}),

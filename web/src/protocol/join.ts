@@ -2,7 +2,8 @@
 
 import { concatBytes, randomBytes } from "../bytes.ts";
 import { PreparedBallot } from "../crypto/ballot.ts";
-import { encodeScalars } from "../crypto/group.ts";
+import type { Opening } from "../crypto/commitments.ts";
+import { decodeScalars, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { signMessage } from "../crypto/signing.ts";
 import type { Credential } from "../election/credentials.ts";
@@ -10,6 +11,8 @@ import type { Manifest } from "../election/manifest.ts";
 import type { ElectionContext } from "./context.ts";
 import { type Attempt, decryptSecrets, type DeviceState, encryptSecrets } from "./device-state.ts";
 import { computeBallotContext, computeBallotDigest, computeJoinId } from "./digests.ts";
+
+export const SEED_SIZE = 32;
 
 /** The parts of one join that do not depend on the choice. Use it for one join only. */
 export type PreparedJoin = Awaited<ReturnType<typeof prepareJoin>>;
@@ -28,7 +31,7 @@ export async function prepareJoin(election: ElectionContext, voterIndex: number)
   return { ...keys, preparedBallot, durationMs: performance.now() - startMs };
 }
 
-/** Returns the next attempt after `state`, with a fresh ballot of `slotValues`. */
+/** Returns a new attempt with a fresh ballot of `slotValues`. A current seat is an exposure. */
 export async function createAttempt(
   { digest }: Manifest,
   credential: Credential,
@@ -42,7 +45,7 @@ export async function createAttempt(
     attempt: state.attempt_count,
     signingKey,
     exchangeKey,
-    exposureCount: state.exposure_count,
+    exposureCount: state.exposure_count + Number(state.attempt !== null),
     ballotDigest: computeBallotDigest(ballot),
   };
   const signature = await signMessage(credential.signingKey, computeJoinId(digest, header));
@@ -50,6 +53,11 @@ export async function createAttempt(
   const secrets = concatBytes(exchangeSeed, encodeScalars(remainder));
   const encryptedSecrets = await encryptSecrets(credential, secrets);
   return { join, signingSeed, encryptedSecrets, seat: null };
+}
+
+/** Returns the opening of P - M from the plaintext `secrets` of an undealt attempt. */
+export function decodeRemainder(election: ElectionContext, secrets: Uint8Array): Opening {
+  return decodeScalars(secrets.subarray(SEED_SIZE), election.openingSize);
 }
 
 /**

@@ -3,7 +3,7 @@
 import { areArraysEqual, getItem, zipArrays } from "../arrays.ts";
 import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { computeRemainderCommitment } from "../crypto/ballot.ts";
-import { decodeScalars, encodePoint, encodeScalars } from "../crypto/group.ts";
+import { encodePoint, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
 import { signMessage, verifySignature } from "../crypto/signing.ts";
 import { verifyServerSignatures } from "../election/checkpoint.ts";
@@ -21,6 +21,7 @@ import {
   computeSharesDigest,
 } from "./digests.ts";
 import type { Certificate, DealerCommitments, DeviceFrame, Proposal, Roster } from "./frames.ts";
+import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
 import {
   type Cluster,
@@ -30,8 +31,6 @@ import {
   verifySet,
 } from "./roster.ts";
 import { derivePairSecrets, InvalidShareError, ShareExchange } from "./shares.ts";
-
-const SEED_SIZE = 32;
 
 /**
  * Verifies the members of `roster`, and returns the seat of `attempt` with its deal.
@@ -57,7 +56,7 @@ export async function createSeat(
   const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);
   const exchange = new ShareExchange(election, { cluster, position, pairKeys });
   const remainder = {
-    opening: decodeScalars(secrets.subarray(SEED_SIZE), election.openingSize),
+    opening: decodeRemainder(election, secrets),
     commitment: encodePoint(
       computeRemainderCommitment(election.commitmentKey, attempt.join.ballot),
     ),

@@ -2,6 +2,7 @@
 
 import { verifyExtension, verifyMemberKeys } from "../election/amendments.ts";
 import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
+import { decodeEntry } from "../election/entries.ts";
 import type { Manifest } from "../election/manifest.ts";
 import type { Receipt } from "../election/receipt.ts";
 import { VerificationError } from "../errors.ts";
@@ -30,6 +31,11 @@ export async function verifyWelcome(
     await verifyMemberKeys(manifest, new Map([[voterIndex, voterKey]]), rollProof, grants);
   }
   return verifyExtension(manifest, extension);
+}
+
+/** Returns whether the entry `verified` closes the election. Until then, sets count deposits. */
+export function isFinalClose(verified: ProvenEntry | null): boolean {
+  return verified !== null && decodeEntry(verified.payload).tag === "election_closed";
 }
 
 /** Returns the period that the entry `proven` begins, unless `closesAtS` supersedes it. */

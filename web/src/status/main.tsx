@@ -3,6 +3,7 @@ import { renderPage, siteName } from "../ui/layout.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatTime, translate } from "../ui/translation.ts";
 import { ConductCard } from "./conduct-card.tsx";
+import { DepositsCard } from "./deposits-card.tsx";
 import { ResultCard } from "./result-card.tsx";
 import { ServersCard } from "./servers-card.tsx";
 import { fetchFullSnapshot, getElectionState, type Snapshot } from "./snapshot.ts";
@@ -40,6 +41,7 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
           }
         />
       )}
+      {live?.status.deposits && !result && <DepositsCard deposits={live.status.deposits} />}
       {live && !isStale && !result && (
         <ServersCard status={live.status} state={getElectionState(snapshot)} />
       )}

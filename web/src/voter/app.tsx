@@ -4,6 +4,7 @@ import type { SessionView } from "../worker/views.ts";
 import { BallotScreen } from "./ballot-screen.tsx";
 import { CastingScreen, LoadingScreen, OtherTabScreen } from "./casting-screen.tsx";
 import { CodeScreen } from "./code-screen.tsx";
+import { DepositScreen, PendingDepositScreen } from "./deposit-screen.tsx";
 import { FailureScreen } from "./failure-screen.tsx";
 import { OwnerScreen } from "./owner-screen.tsx";
 import { ReceiptScreen } from "./receipt-screen.tsx";
@@ -137,6 +138,17 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         return (
           <OtherTabScreen onTakeOver={() => void callSession((session) => session.takeOver())} />
         );
+      case "deposited":
+        return <DepositScreen {...view} onFinish={finishSession} />;
+      case "pending_deposit": {
+        const showBallot = () => void callSession((session) => session.showBallot());
+        return (
+          <PendingDepositScreen
+            onVoteAgain={view.canVoteAgain ? showBallot : undefined}
+            onFinish={finishSession}
+          />
+        );
+      }
       case "saved":
       case "already_voted":
         return <ReceiptScreen {...view} onFinish={finishSession} />;

@@ -21,6 +21,7 @@ const WAIT_HINTS = {
   lobby: "casting.lobby",
   cluster: "casting.slow",
   outage: "casting.outage",
+  set: "casting.lobby",
 } as const;
 
 function useIsSlow(): boolean {

@@ -1,4 +1,5 @@
 import { useEffect } from "preact/hooks";
+import type { Deposits } from "../client/api-types.ts";
 import { isStatusCurrent } from "../status/schedule.ts";
 import {
   fetchStatusSnapshot,
@@ -27,6 +28,8 @@ export interface PublicSchedule {
   isCloseUnconfirmed: boolean;
   /** Set while no ballot can be saved after a recovery or a rollback. */
   recoveryAdvice?: "advice.recovery" | "advice.waived" | "advice.rollback";
+  /** One server's unproven account of what the deposits wait for. */
+  deposits?: Deposits | null | undefined;
 }
 
 /** Calls `onSchedule` with each schedule that the servers report. */
@@ -55,12 +58,10 @@ export function usePublicSchedule(
     status.closes_at_s >= state.schedule.closesAtS;
   const graceEndS =
     isGrace && !isOutdated && !status.is_officer_waived ? getGraceEndS(status) : null;
-  if (status && isRolledBack(status)) {
-    return { graceEndS, isCloseUnconfirmed, recoveryAdvice: "advice.rollback" };
-  }
-  if (!status || !isAwaitingOfficer(status)) return { graceEndS, isCloseUnconfirmed };
-  const recoveryAdvice = isRestorable ? "advice.recovery" : "advice.waived";
-  return { graceEndS, isCloseUnconfirmed, recoveryAdvice };
+  const fields = { graceEndS, isCloseUnconfirmed, deposits: status?.deposits };
+  if (status && isRolledBack(status)) return { ...fields, recoveryAdvice: "advice.rollback" };
+  if (!status || !isAwaitingOfficer(status)) return fields;
+  return { ...fields, recoveryAdvice: isRestorable ? "advice.recovery" : "advice.waived" };
 }
 
 /** Returns whether `view` follows the schedule. A queued device must not add to the overload. */
@@ -70,7 +71,7 @@ export function isScheduleShown(view: SessionState["view"]): boolean {
 
 function getInitialDelayMs({ view, schedule }: SessionState): number | null {
   if (!isScheduleShown(view)) return null;
-  if (view.kind === "code" || view.kind === "failure") return 0;
+  if (view.kind === "code" || view.kind === "failure" || view.kind === "pending_deposit") return 0;
   return view.kind === "ballot" && schedule.period === "open" ? LONG_DELAY_MS : SHORT_DELAY_MS;
 }
 

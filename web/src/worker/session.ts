@@ -43,6 +43,8 @@ export class VoterSession {
   /** While no operation runs, the view to show if the servers allow a cast. */
   #idleView: SessionView | undefined;
   #statusRequest = new AbortController();
+  /** Whether the member has asked for the ballot in spite of a pending deposit. */
+  #isVotingAgain = false;
 
   constructor(
     private readonly manifest: Manifest,
@@ -114,9 +116,21 @@ export class VoterSession {
       this.#lastView.reason === "too_late";
     if (!runner || !this.#idleView) {
       this.updateState({ schedule });
+    } else if (this.#lastView?.kind === "pending_deposit" && runner.client.device.status) {
+      // A gateway sends no receipt to an idle connection.
+      runner.client.close();
+      await this.#followStatus(runner, this.#idleView).catch(console.error);
     } else if (isChanged || isPending) {
       await this.#followStatus(runner, this.#idleView).catch(console.error);
     }
+  }
+
+  /** Shows the ballot to a member whose deposit is pending. */
+  showBallot(): Promise<void> {
+    return this.#reportErrors(async () => {
+      this.#isVotingAgain = true;
+      if (this.#runner) await this.#showOutcome(this.#runner, null);
+    });
   }
 
   /** Continues in this tab a cast that another tab is running. */
@@ -125,8 +139,10 @@ export class VoterSession {
   }
 
   /** Deletes from this device what it no longer needs of any member. */
-  finish(): Promise<void> {
-    return minimizeStates().catch(console.error);
+  async finish(): Promise<void> {
+    // The cast of a member who may leave still holds the lock of its state.
+    if (this.#lastView?.kind === "deposited") await this.#runner?.stop().catch(console.error);
+    await minimizeStates().catch(console.error);
   }
 
   checkReceipt(file: Blob): Promise<ReceiptCheck> {
@@ -164,6 +180,11 @@ export class VoterSession {
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
   async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
     this.#showView(outcome ?? { kind: "loading" });
+    if (outcome?.kind === "pending_deposit") {
+      // A recovery may drop the deposit.
+      this.#idleView = { kind: "failure", reason: "no_receipt" };
+      return this.#followStatus(runner, this.#idleView);
+    }
     if (outcome && (outcome.kind !== "failure" || outcome.reason === "revoked")) return;
     // The opening or an extension supersedes these outcomes.
     const isTemporary = !outcome || ["not_open", "closed", "too_late"].includes(outcome.reason);
@@ -172,6 +193,7 @@ export class VoterSession {
   }
 
   #leaveIdleView(): void {
+    this.#isVotingAgain = false;
     this.#idleView = undefined;
     this.#statusRequest.abort();
   }
@@ -183,12 +205,10 @@ export class VoterSession {
       void this.#reportErrors(async () => {
         // The connection stays open while a cast waits for the lock.
         if (this.#idleView !== idleView) return;
-        const { receipt, refusal } = status;
+        const { receipt } = status;
         runner.saveBeginTime().catch(console.error);
         if (receipt) this.#leaveIdleView();
-        const view = receipt
-          ? await runner.resume(receipt)
-          : refusal && this.#describeRefusal(refusal);
+        const view = receipt ? await runner.resume(receipt) : this.#describeStatus(runner, status);
         const { period, closesAtS } = status;
         this.#verifiedSchedule = { period, closesAtS };
         this.#showView(view ?? idleView, { schedule: this.#verifiedSchedule });
@@ -236,6 +256,16 @@ export class VoterSession {
     const graceS = startS >= closesAtS && client.device.hasBegunInTime() ? MAX_PAUSED_GRACE_S : 0;
     const isOpen = this.manifest.opensAtS <= startS && startS < closesAtS + graceS;
     if (isOpen && !signal.aborted && this.#lastView?.kind === "loading") this.#showView(ballotView);
+  }
+
+  /** Returns null if the member can cast, and has no deposit to be told of. */
+  #describeStatus({ client }: VoterRunner, { refusal, period }: BallotStatus): SessionView | null {
+    const isPending = client.device.depositProof && (!refusal || refusal === "too_late");
+    const canVoteAgain = !refusal && period !== "closed";
+    if (isPending && !(canVoteAgain && this.#isVotingAgain)) {
+      return { kind: "pending_deposit", canVoteAgain };
+    }
+    return refusal && this.#describeRefusal(refusal);
   }
 
   /** Keeps the outcome "closed", which also says that the member's cast was not saved. */

@@ -21,7 +21,7 @@ export interface ReceiptView {
 
 /** "closed" and "revoked" end a cast, whereas "ended" is what a member without a cast sees. */
 export type PageFailure =
-  | Exclude<FailureReason, "wrong_code">
+  | Exclude<FailureReason, "wrong_code" | "deposited">
   | "ended"
   | "revoked"
   | "dropped"
@@ -36,12 +36,20 @@ export interface OutcomeView {
   isUnchecked?: boolean;
 }
 
+/** A running cast with a proven deposit. If `mayBeSuperseded`, an earlier ballot may count. */
+export interface DepositView {
+  kind: "deposited";
+  mayBeSuperseded: boolean;
+}
+
 export type SessionView =
   | { kind: "code"; defect?: CodeDefect | "refused" }
   | { kind: "loading" }
   | { kind: "ballot" }
   | ({ kind: "casting" } & CastProgress)
   | { kind: "other_tab" }
+  | DepositView
+  | { kind: "pending_deposit"; canVoteAgain: boolean }
   | OutcomeView
   | { kind: "failure"; reason: PageFailure; isExposed?: boolean };
 
@@ -74,6 +82,7 @@ export function describeResult(result: CastResult): SessionView {
   if ("receipt" in result) {
     return { kind: result.reason, receipt: describeReceipt(result.receipt, result.details) };
   }
+  if (result.reason === "deposited") return { kind: "pending_deposit", canVoteAgain: true };
   return { kind: "failure", reason: result.reason === "wrong_code" ? "revoked" : result.reason };
 }
 

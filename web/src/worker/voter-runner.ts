@@ -6,7 +6,7 @@ import type { Lookup } from "../client/lookup.ts";
 import { listStateKeys, StateStore, SupersededError } from "../client/state-store.ts";
 import { LockTimeoutError, TabLock } from "../client/tab-lock.ts";
 import { sleep } from "../client/timers.ts";
-import { type CastOptions, VoterClient } from "../client/voter.ts";
+import { type CastOptions, type CastProgress, VoterClient } from "../client/voter.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Answers } from "../election/question.ts";
 import type { Receipt } from "../election/receipt.ts";
@@ -25,6 +25,7 @@ export class VoterRunner {
   readonly storageKey: string;
   readonly lock: TabLock;
   readonly #history: ExposureHistory;
+  readonly #stopController = new AbortController();
   /** The cast that the member confirmed last in this tab. Only its ballot is shown as "saved". */
   confirmedCastId: string | undefined;
 
@@ -60,6 +61,12 @@ export class VoterRunner {
     });
   }
 
+  /** Ends the running cast without an outcome, waits for its lock, and minimizes its state. */
+  async stop(): Promise<void> {
+    this.#stopController.abort();
+    await this.#minimizeState();
+  }
+
   /** Stores what a status has shown about when the member began. This needs no lock. */
   saveBeginTime(): Promise<void> {
     return new StateStore(this.storageKey).update((data) =>
@@ -73,7 +80,7 @@ export class VoterRunner {
     if (receipt) await this.lookup.reportReceipt(receipt);
   }
 
-  async #deleteCountedState(): Promise<void> {
+  async #minimizeState(): Promise<void> {
     await navigator.locks.request(this.storageKey, () => minimizeState(this.storageKey));
   }
 
@@ -84,9 +91,9 @@ export class VoterRunner {
       this.#reportStoredReceipt(data).catch(console.error);
       await this.client.load(store, await this.#history.restoreExposureCount(data));
       return task({
-        signal,
+        signal: AbortSignal.any([signal, this.#stopController.signal]),
         onProgress: (progress) => {
-          if (!signal.aborted) this.showProgress({ kind: "casting", ...progress });
+          if (!signal.aborted) this.showProgress(this.#describeProgress(progress));
         },
       });
     };
@@ -101,7 +108,7 @@ export class VoterRunner {
       const timeoutMs = Math.max(Math.round(startMs + CAST_TIMEOUT_MS - performance.now()), 0);
       const result = await this.lock.runExclusive(runLocked, showWait, timeoutMs);
       // The tabs that already wait for the lock read the receipt before it is deleted.
-      if (result && "receipt" in result) this.#deleteCountedState().catch(console.error);
+      if (result && "receipt" in result) this.#minimizeState().catch(console.error);
       if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
         return describeResult({ ...result, reason: "already_voted" });
       }
@@ -112,12 +119,20 @@ export class VoterRunner {
       // The other tab's cast has ended without a receipt.
       return wait.hasStarted && this.client.device.castId !== null ? noReceipt : null;
     } catch (error) {
+      if (this.#stopController.signal.aborted) return { kind: "loading" };
       if (error instanceof LockTimeoutError) return noReceipt;
       if (!(error instanceof SupersededError)) throw error;
       return (await this.resume(null, startMs)) ?? noReceipt;
     } finally {
       wait.controller.abort();
     }
+  }
+
+  #describeProgress(progress: CastProgress): SessionView {
+    const { depositProof, castId } = this.client.device;
+    if (!depositProof) return { kind: "casting", ...progress };
+    const isOtherCast = (this.confirmedCastId ?? castId) !== castId;
+    return { kind: "deposited", mayBeSuperseded: !depositProof.isSoleBallot || isOtherCast };
   }
 
   /** Takes the lock if its holder, which may be suspended, misses the deadline of its cast. */

@@ -1,0 +1,31 @@
+/** What a proven entry shows about a voter's deposit, as in `ruvera.election.deposit_proof`. */
+
+import { VerificationError } from "../errors.ts";
+import { type ProvenEntry, verifyProvenEntry } from "./checkpoint.ts";
+import { decodeVerdict } from "./entries.ts";
+import type { Manifest } from "./manifest.ts";
+
+/** `clusterId` is that of the peer cluster that reserved the voter at the time, if one did. */
+export interface ProvenDeposit {
+  digest: Uint8Array;
+  clusterId: Uint8Array | null;
+}
+
+/** Returns the deposit of `voterIndex` that `proven` recorded, or throws VerificationError. */
+export async function verifyDepositProof(
+  manifest: Manifest,
+  proven: ProvenEntry,
+  voterIndex: number,
+): Promise<ProvenDeposit> {
+  const entry = await verifyProvenEntry(manifest, proven);
+  const deposits = entry.tag === "deposits_recorded" ? entry.deposits : [];
+  const deposit = deposits.find((item) => item.voterIndex === voterIndex);
+  const { conflicts } = decodeVerdict(proven.verdict);
+  const conflict = conflicts?.find((item) => item.voterIndex === voterIndex);
+  if (!deposit || (conflict && conflict.reason !== "reserved")) {
+    throw new VerificationError(
+      `ledger entry ${proven.index} did not record a deposit of voter ${voterIndex}`,
+    );
+  }
+  return { digest: deposit.digest, clusterId: conflict?.reference ?? null };
+}

@@ -1,0 +1,61 @@
+/**
+ * The rules of a device's deposit: a port of `ruvera.protocol.depositor`.
+ *
+ * A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged.
+ * The proof is not persisted, since a recovery may drop its entry while the device is away.
+ */
+
+import { equalBytes } from "../bytes.ts";
+import type { ProvenDeposit } from "../election/deposit-proof.ts";
+import type { Manifest } from "../election/manifest.ts";
+import { computeDepositDigest } from "./deposit.ts";
+import type { DeviceState } from "./device-state.ts";
+import { computeCommitmentDigest } from "./digests.ts";
+
+/**
+ * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
+ *
+ * `isSoleBallot` is false if an earlier ballot with this code may count instead of this cast's.
+ */
+export interface DepositProof {
+  digest: Uint8Array;
+  isSoleBallot: boolean;
+}
+
+/** Returns whether the device may take a new seat. With trustees, a ballot has one peer sum. */
+export function canDeal({ trustees }: Manifest, state: DeviceState): boolean {
+  return !state.is_exclusive && (trustees.length === 0 || state.exposure_count === 0);
+}
+
+/** Returns what a Hello states. */
+export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | null {
+  return state.is_exclusive ? "exclusive" : state.deposit && "fallback";
+}
+
+/** Returns whether `digest` is that of this cast's deposit. */
+export function isOwnDeposit(
+  { deposit, manifest_digest }: DeviceState,
+  digest: Uint8Array,
+): boolean {
+  return (
+    deposit !== null && equalBytes(digest, computeDepositDigest(manifest_digest, deposit.public))
+  );
+}
+
+/** The caller has established that the ledger recently held `proven`. */
+export function createDepositProof(state: DeviceState, proven: ProvenDeposit): DepositProof {
+  const { digest } = proven;
+  return { digest, isSoleBallot: isOwnDeposit(state, digest) && !hasOtherBallot(state, proven) };
+}
+
+/** Returns whether an earlier deposit, or a seat that is not this cast's, may be counted. */
+function hasOtherBallot(state: DeviceState, { clusterId }: ProvenDeposit): boolean {
+  const { attempt } = state;
+  if (state.deposit_count > 1) return true;
+  if (!attempt?.seat) return clusterId !== null;
+  const digest = computeCommitmentDigest(attempt.join.ballot);
+  const isEarlierSeat = !state.cast_digests.some((item) => equalBytes(item, digest));
+  return (
+    isEarlierSeat || (clusterId !== null && !equalBytes(clusterId, attempt.seat.cluster.clusterId))
+  );
+}
