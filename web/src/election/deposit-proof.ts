@@ -11,7 +11,7 @@ export interface ProvenDeposit {
   clusterId: Uint8Array | null;
 }
 
-/** Returns the deposit of `voterIndex` that `proven` recorded, or throws VerificationError. */
+/** Returns the deposit of `voterIndex` that `proven` shows, or throws VerificationError. */
 export async function verifyDepositProof(
   manifest: Manifest,
   proven: ProvenEntry,
@@ -22,10 +22,16 @@ export async function verifyDepositProof(
   const deposit = deposits.find((item) => item.voterIndex === voterIndex);
   const { conflicts } = decodeVerdict(proven.verdict);
   const conflict = conflicts?.find((item) => item.voterIndex === voterIndex);
-  if (!deposit || (conflict && conflict.reason !== "reserved")) {
+  if (!deposit) {
     throw new VerificationError(
-      `ledger entry ${proven.index} did not record a deposit of voter ${voterIndex}`,
+      `ledger entry ${proven.index} has no deposit of voter ${voterIndex}`,
     );
   }
-  return { digest: deposit.digest, clusterId: conflict?.reference ?? null };
+  if (!conflict) return { digest: deposit.digest, clusterId: null };
+  if (conflict.reason === "reserved")
+    return { digest: deposit.digest, clusterId: conflict.reference };
+  if (conflict.reason === "has_deposit") return { digest: conflict.reference, clusterId: null };
+  throw new VerificationError(
+    `ledger entry ${proven.index} skipped the deposit of voter ${voterIndex}: ${conflict.reason}`,
+  );
 }

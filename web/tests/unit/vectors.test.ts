@@ -19,7 +19,7 @@ import { ElectionContext } from "../../src/protocol/context.ts";
 import { loadDeviceState } from "../../src/protocol/device-state.ts";
 import { Device } from "../../src/protocol/device.ts";
 import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame } from "../../src/protocol/frames.ts";
-import { credential, election, manifest, vectors } from "../support/vectors.ts";
+import { depositElection, election, manifest, peerElection, vectors } from "../support/vectors.ts";
 
 test("value generator", () => {
   expect(base64.encode(group.encodePoint(group.VALUE_GENERATOR))).toBe(vectors.valueGenerator);
@@ -119,10 +119,13 @@ test.for(vectors.receipts)("receipt: $name", async ({ file, isValid }) => {
   else await expect(details).rejects.toThrow(VerificationError);
 });
 
-test.for(vectors.device.cases)(
+const deviceCases = [peerElection, depositElection].flatMap(({ cases, ...context }) =>
+  cases.map((item) => ({ ...item, ...context })),
+);
+
+test.for(deviceCases)(
   "device: $name",
-  async ({ stateIndex, choice, timeS, frames, expected }) => {
-    const state = base64.decode(getItem(vectors.device.states, stateIndex));
+  async ({ manifest, election, credential, state, choice, timeS, frames, expected }) => {
     vi.spyOn(Date, "now").mockReturnValue(1000 * timeS);
     const device = new Device(manifest, credential, election);
     device.load(state);
@@ -148,6 +151,8 @@ test.for(vectors.device.cases)(
         .exposure_count,
       refusal: device.status?.refusal ?? null,
       closesAtS: step.result || step.isFinalStatus ? null : (device.status?.closesAtS ?? null),
+      isExclusive: step.frame?.tag === "deposit" ? step.frame.public.isExclusive : undefined,
+      isSoleBallot: device.depositProof?.isSoleBallot,
     }).toEqual(expected);
   },
 );

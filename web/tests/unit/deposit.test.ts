@@ -1,0 +1,143 @@
+/** The page's deposits. Each check also runs on Python's deposit, so both have one format. */
+
+import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { base64 } from "@scure/base";
+import { expect, test, vi } from "vitest";
+import { zipArrays } from "../../src/arrays.ts";
+import { concatBytes, splitBytes } from "../../src/bytes.ts";
+import { computeRemainderCommitment } from "../../src/crypto/ballot.ts";
+import { decryptOnce, TAG_SIZE } from "../../src/crypto/channel.ts";
+import * as group from "../../src/crypto/group.ts";
+import { hashFields } from "../../src/crypto/hashing.ts";
+import {
+  computeLagrangeWeight,
+  evaluateCommitments,
+  scaleOpening,
+} from "../../src/crypto/sharing.ts";
+import { verifySignature } from "../../src/crypto/signing.ts";
+import { computeDepositDigest } from "../../src/protocol/deposit.ts";
+import { decodeDeviceState, minimizeDeviceState } from "../../src/protocol/device-state.ts";
+import { Device } from "../../src/protocol/device.ts";
+import { computeJoinId } from "../../src/protocol/digests.ts";
+import { Deposit } from "../../src/protocol/frames.ts";
+import { decodeMessage } from "../../src/serialization.ts";
+import { depositElection, getDeviceVector, vectors } from "../support/vectors.ts";
+
+const { manifest, election, credential } = depositElection;
+const EXCLUSIVE_REQUEST = getDeviceVector("exclusive request").frame;
+
+/** Verifies `deposit` as the servers and each trustee do, and returns the encoded shares. */
+async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[]> {
+  const { header, ballot } = part.join;
+  const joinId = computeJoinId(manifest.digest, header);
+  await verifySignature(
+    header.signingKey,
+    computeDepositDigest(manifest.digest, part),
+    part.signature,
+  );
+  const ephemeralKey = group.decodePoint(part.ephemeralKey);
+  const [challenge = 0n, response = 0n] = group.decodeScalars(part.ephemeralProof, 2);
+  const announcement = group.BASE.multiply(response).subtract(ephemeralKey.multiply(challenge));
+  const points = [group.encodePoints([group.BASE, ephemeralKey]), group.encodePoint(announcement)];
+  const digest = hashFields("dleq-proof", hashFields("deposit-key", joinId), ...points);
+  expect(group.Scalar.create(bytesToNumberBE(digest))).toBe(challenge);
+  const count = manifest.trustees.length;
+  const shareSize = group.SCALAR_SIZE * election.openingSize + TAG_SIZE;
+  const ciphertexts = splitBytes(shares, count, shareSize, "shares");
+  const digests = ciphertexts.map((item) => hashFields("deposit-share-digest", item));
+  expect(part.shareDigests).toEqual(concatBytes(...digests));
+  const commitments = [
+    computeRemainderCommitment(election.commitmentKey, ballot),
+    ...group.decodePoints(part.commitments, manifest.releaseThreshold - 1),
+  ];
+  return Promise.all(
+    zipArrays(ciphertexts, vectors.deposits.trusteeExchangeKeys).map(
+      async ([ciphertext, key], index) => {
+        const point = group.encodePoint(ephemeralKey.multiply(bytesToNumberBE(base64.decode(key))));
+        const data = await decryptOnce(
+          hashFields("deposit-share", joinId, index + 1, point),
+          ciphertext,
+        );
+        const inverse = group.Scalar.inv(computeLagrangeWeight(index + 1, count));
+        const value = scaleOpening(group.decodeScalars(data, election.openingSize), inverse);
+        const expected = evaluateCommitments(commitments, index + 1);
+        expect(election.commitmentKey.commitVector(value).equals(expected)).toBe(true);
+        return base64.encode(data);
+      },
+    ),
+  );
+}
+
+async function requestDeposit(device: Device) {
+  const { state, frame } = await device.handleFrame(EXCLUSIVE_REQUEST);
+  if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
+  return { state, deposit: frame };
+}
+
+async function startCast(state: Uint8Array | null = null): Promise<Device> {
+  vi.spyOn(Date, "now").mockReturnValue(1000 * manifest.opensAtS);
+  const device = new Device(manifest, credential, election);
+  device.load(state);
+  while (await device.prepareNextPart());
+  await device.cast([[2]]);
+  return device;
+}
+
+test("Python's deposit has the expected digest and shares", async () => {
+  const deposit = decodeMessage(Deposit, base64.decode(vectors.deposits.deposit), "deposit");
+  const digest = computeDepositDigest(manifest.digest, deposit.public);
+  expect(base64.encode(digest)).toBe(vectors.deposits.digest);
+  expect(await verifyDeposit(deposit)).toEqual(vectors.deposits.shares);
+});
+
+test("two deposits of one device are valid, and share no join, key or coefficient", async () => {
+  const device = await startCast();
+  const { deposit: first } = await requestDeposit(device);
+  await device.cast([[2]]);
+  const { deposit: second } = await requestDeposit(device);
+  const values = [first, second].flatMap(({ public: { join, ephemeralKey, commitments } }) => [
+    join.header.signingKey,
+    join.ballot.sealedPad,
+    ephemeralKey,
+    ...splitBytes(commitments, manifest.releaseThreshold - 1, group.POINT_SIZE, "points"),
+  ]);
+  expect(new Set(values.map((item) => base64.encode(item))).size).toBe(values.length);
+  for (const deposit of [first, second]) await verifyDeposit(deposit);
+});
+
+test("a reloaded page deposits its stored join, and repeats that deposit unchanged", async () => {
+  const reloadDevice = (state: Uint8Array) => {
+    const device = new Device(manifest, credential, election);
+    device.load(state);
+    device.resume();
+    return device;
+  };
+  const { state, deposit } = await requestDeposit(
+    reloadDevice(getDeviceVector("exclusive request").state),
+  );
+  await verifyDeposit(deposit);
+  expect((await requestDeposit(reloadDevice(state))).deposit).toEqual(deposit);
+});
+
+test("a seated page makes a valid fallback from a new join", async () => {
+  const device = await startCast(getDeviceVector("seated request").state);
+  const { state, deposit } = await requestDeposit(device);
+  await verifyDeposit(deposit);
+  const { attempt, is_exclusive } = decodeDeviceState(state);
+  expect([deposit.public.isExclusive, is_exclusive]).toEqual([false, false]);
+  expect(deposit.public.join.ballot.sealedPad).not.toEqual(attempt?.join.ballot.sealedPad);
+});
+
+test("a cleared page keeps no deposit, and still never deals", async () => {
+  const { state } = await requestDeposit(await startCast());
+  const minimized = minimizeDeviceState(state) ?? new Uint8Array();
+  expect(decodeDeviceState(minimized)).toMatchObject({
+    deposit: null,
+    attempt: null,
+    deposit_count: 1,
+  });
+  const device = await startCast(minimized);
+  expect(await device.buildHello(0)).toMatchObject({ depositKind: "exclusive" });
+  const roster = getDeviceVector("roster of an exposed device").frame;
+  expect((await device.handleFrame(roster)).frame).toBeUndefined();
+});
