@@ -172,7 +172,7 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
   await vi.advanceTimersByTimeAsync(150);
   expect(await result).toEqual({ reason: "too_few_voters" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-3)).toBe(150);
+  expect(sockets[1]?.sent[0]?.at(-4)).toBe(150);
 });
 
 test("signs each Hello for the server of its connection", async () => {
@@ -186,7 +186,7 @@ test("signs each Hello for the server of its connection", async () => {
     const hello = sent.at(-1) as [string, number, Uint8Array, [Uint8Array[]], ...Uint8Array[]];
     const serverIndex = manifest.servers.findIndex((server) => url.includes(server.name));
     const digest = base64.decode(getItem(vectors.gatewayDigests, serverIndex));
-    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-1) as Uint8Array);
+    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-2) as Uint8Array);
   }
 });
 
@@ -386,7 +386,7 @@ test.for([-3_600_000, 600_000])(
       return tag === "open" ? WELCOME : REFUSAL;
     };
     await client.cast([[1]], options);
-    expect(sockets[0]?.sent[1]?.at(-3)).toBe(0);
+    expect(sockets[0]?.sent[1]?.at(-4)).toBe(0);
   },
 );
 
