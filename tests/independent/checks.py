@@ -14,10 +14,16 @@ from tests.independent.public_record import (
     POINT_SIZE,
     PublicRecord,
     decode_json_checkpoint,
-    hash_fields,
+    list_bodies,
 )
+from tests.independent.result_checks import check_outcomes
+from tests.independent.rollback_checks import check_rollback_reports
+from tests.independent.time_checks import TIME_CHECKS
 
 KEY_PROOF_SIZE = 64
+PAUSING_BLOCKERS = {"awaiting_officer", "rollback"}
+# The faults after which the servers may lack commits.
+LOSS_FAULTS = ("recover", "roll back")
 MAX_SUMS_PER_CAST = 2
 CAST_DEADLINE_S = 300
 MAX_UNCOUNTED_SHARE = 0.1
@@ -30,11 +36,10 @@ ENTITLED_REASONS = (
     *NON_REFUSALS,
     *("already_voted", "too_few_voters", "exposed", "closed", "too_late"),
 )
-
-
-def list_bodies(history, path):
-    responses = history.responses
-    return [(item, item.body) for item in responses if item.path == path and item.status == 200]
+TAGS_THAT_AWAIT_THE_OFFICER = (
+    *("cluster_opened", "voting_ticked"),
+    *("grace_started", "grace_ticked", "grace_ended"),
+)
 
 
 def list_sent_clusters(cast, tag):
@@ -183,7 +188,7 @@ def check_result_secrecy(history, record):
         yield f"no election_closed with a closing quorum follows entry {previous_index}"
         return
     # The entry is unsigned, so a malicious server can submit other bytes in an honest one's name.
-    share_size = POINT_SIZE * (len(record.manifest["options"]) - 1) + KEY_PROOF_SIZE
+    share_size = POINT_SIZE * len(record.slots) + KEY_PROOF_SIZE
     for entry in record.entries[: closes[0].index]:
         is_share = entry.tag == "decryption_shared" and len(entry.fields[1]) == share_size
         if is_share and entry.fields[0] not in history.malicious_servers:
@@ -211,10 +216,19 @@ def check_tally(history, record):
     for ballot in (ballot for ballot, cast in casts.items() if cast is None):
         yield f"no device sent the stored ballot of voter {ballot.voter_index}"
     choices = [cast.choice for cast in casts.values() if cast]
-    expected_counts = [choices.count(option) for option in range(len(record.manifest["options"]))]
+    expected_counts = [
+        [
+            sum(option in choice[index] for choice in choices)
+            for option in range(len(item["options"]))
+        ]
+        for index, item in enumerate(record.manifest["questions"])
+    ]
     for response, body in list_bodies(history, "/v1/result"):
-        if (body["counts"], body["ballot_count"]) != (expected_counts, len(casts)):
-            yield f"server {response.server_index}: {body['counts']}, expected {expected_counts}"
+        counts = [question["counts"] for question in body["questions"]]
+        if (counts, body["ballot_count"]) != (expected_counts, len(casts)):
+            yield f"server {response.server_index}: {counts}, expected {expected_counts}"
+        if body["counts"] != (counts[0] if len(counts) == 1 else None):
+            yield f"server {response.server_index} has the top-level counts {body['counts']}"
 
 
 def check_agreement(history, record):
@@ -228,6 +242,8 @@ def check_agreement(history, record):
             yield f"checkpoint {body['size']} of server {response.server_index} diverges"
         if not record.has_checkpoint_quorum(checkpoint):
             yield f"no quorum signed checkpoint {body['size']} of server {response.server_index}"
+        if checkpoint["recovery_digest"] != record.compute_recovery_digest(checkpoint["size"]):
+            yield f"checkpoint {body['size']} has a wrong recovery_digest"
 
 
 def check_catch_up(history, record):
@@ -307,7 +323,8 @@ def check_deadline(history, record):
     live_seconds = {
         int(response.time_s)
         for response, body in statuses
-        if body["has_quorum"] and "awaiting_officer" not in str(body["blocker_details"])
+        if body["has_quorum"]
+        and PAUSING_BLOCKERS.isdisjoint(i["code"] for i in body["blocker_details"])
     }
     live_s = sum(record.closes_at_s <= second < ended_at_s for second in live_seconds)
     if not live_s - COMMIT_SLACK_S <= record.manifest["grace_s"] <= ended_at_s - record.closes_at_s:
@@ -323,11 +340,16 @@ def check_deadline(history, record):
 def check_amendments(history, record):
     """Confirmed amendments last, a ballot needs the current code, and a counted ballot stands."""
     amendments = record.list_accepted("amended")
-    if lost := set(history.amendment_signatures) - {entry.fields[5] for entry in amendments}:
+    if lost := set(history.amendment_signatures) - {entry.fields[-1] for entry in amendments}:
         yield f"the ledger lacks {len(lost)} confirmed amendments"
+    nonces = {}
     for entry in amendments:
         if not record.is_signed_by_officer(entry, "amendment"):
             yield f"the officer did not sign entry {entry.index}"
+        member_tag, nonce, previous_nonce = entry.fields[5:8]
+        if previous_nonce != nonces.get(member_tag, b""):
+            yield f"entry {entry.index} does not continue its member's chain"
+        nonces[member_tag] = nonce
     latest = {entry.fields[2]: entry for entry in amendments if entry.fields[1] != "extend"}
     for ballot, cast in map_ballots_to_casts(history, record).items():
         if cast and (entry := latest.get(ballot.voter_index)):
@@ -350,20 +372,18 @@ def check_recovery(history, record):
 def check_resumption(history, record):
     """A quorum signs each recovery, and voting then waits for the officer's signature."""
     recovery, amendment_count, has_grace_ended = None, 0, False
-    recovery_digest = b""
     for entry in (entry for entry in record.entries if entry.is_accepted):
         if entry.tag == "recovered":
-            term, index, statements, nonce = [*entry.fields, b""][:4]
-            recovery_digest = hash_fields("recoveries", recovery_digest, term, index, nonce)
+            term, index, statements, _ = entry.fields
             if record.count_signers(statements, "recovery", term, index) < record.quorum:
                 yield f"no quorum signed the recovery in entry {entry.index}"
-            recovery = None if has_grace_ended else recovery_digest
+            recovery = None if has_grace_ended else record.compute_recovery_digest(entry.index + 1)
         elif entry.tag == "voting_resumed":
             is_signed = record.is_signed_by_officer(entry, "voting-resumed")
             if not is_signed or entry.fields[:2] != [recovery, amendment_count]:
                 yield f"entry {entry.index} is not the officer's for this recovery"
             recovery = None
-        elif recovery and entry.tag in ("cluster_opened", "grace_started", "grace_ended"):
+        elif recovery and entry.tag in TAGS_THAT_AWAIT_THE_OFFICER:
             yield f"entry {entry.index}, {entry.tag}, precedes the officer's resumption"
         amendment_count += entry.tag == "amended"
         has_grace_ended |= entry.tag == "grace_ended"
@@ -386,6 +406,9 @@ CHECKS = (
     check_amendments,
     check_recovery,
     check_resumption,
+    check_outcomes,
+    check_rollback_reports,
+    *TIME_CHECKS,
     *CLUSTER_CHECKS,
     *KEY_CHECKS,
 )
@@ -396,7 +419,7 @@ def split_at_recovery(history):
 
     A receipt is excused only if it predates the recovery, and its entry is in no restored log.
     """
-    recovery_s = min(time_s for time_s, description in history.faults if description == "recover")
+    recovery_s = min(time_s for time_s, description in history.faults if description in LOSS_FAULTS)
     earlier_history = replace(
         history,
         ledgers={0: history.dropped_ledger},
@@ -416,6 +439,7 @@ def split_at_recovery(history):
     return earlier_history, replace(
         history,
         casts=list(map(erase_dropped_receipt, history.casts)),
+        earlier_live_times_s=[item.time_s for item in earlier_history.responses],
         responses=[item for item in history.responses if item.time_s >= recovery_s],
         disk_samples=[item for item in history.disk_samples if item.time_s >= recovery_s],
     )

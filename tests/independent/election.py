@@ -16,7 +16,7 @@ import aiohttp
 from ruvera.election.identity import save_identity
 from ruvera.simulator.processes import reserve_port
 from tests.independent.history import DiskSample, History, Response
-from tests.independent.servers import Server
+from tests.independent.servers import Mirror, Server
 from tests.independent.voters import Voter, run_voter
 from tests.support.elections import HOST, create_test_election
 
@@ -67,6 +67,7 @@ class Election:
             closes_at_s=self.load_start_s + scenario.close_s,
             ports=[self._reserve_ports() for _ in range(scenario.server_count)],
             grace_s=scenario.grace_s,
+            questions=scenario.questions,
         )
         secrets.write(directory / "election")
         self.manifest = secrets.manifest
@@ -77,6 +78,7 @@ class Election:
             Server(index, server.port, directory / server.name, self.history)
             for index, server in enumerate(self.manifest.servers)
         ]
+        self.mirror = Mirror(directory / "mirror", self.history)
         for server, identity in zip(self.servers, secrets.identities, strict=True):
             save_identity(identity, server.key_directory)
             server.settings["has_every_attack"] = server.index == scenario.attacker_index
@@ -91,6 +93,7 @@ class Election:
             )
             self._session = await self._resources.enter_async_context(session)
             self._resources.push_async_callback(self.kill_all_servers)
+            self._resources.push_async_callback(self.mirror.kill)
             try:
                 async with asyncio.timeout(SCENARIO_TIMEOUT_S), asyncio.TaskGroup() as self._tasks:
                     await self._run_phases()
@@ -223,6 +226,14 @@ class Election:
             self.history.responses.append(record)
             return body if status == 200 else None
 
+    async def send_request(self, server, path, body=None):
+        """Return the HTTP status and the bytes of an unrecorded response, or None twice."""
+        method, url = "GET" if body is None else "POST", f"https://{HOST}:{server.port}{path}"
+        with suppress(aiohttp.ClientError, OSError):
+            async with self._session.request(method, url, data=body) as response:
+                return response.status, await response.read()
+        return None, None
+
     async def wait_for_json(self, server, path):
         while (body := await self.fetch_json(server, path)) is None:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -256,6 +267,9 @@ class Election:
         await asyncio.gather(*(self.run_operator_command(item, "init") for item in self.servers))
         for server in self.servers:
             await self._start_observed(server)
+        if self.scenario.has_mirror:
+            await self.mirror.start()
+            await self.mirror.wait_for_status(reachable_server_count=len(self.servers))
         for server in self.servers:
             await self.wait_for_json(server, "/v1/election-key")
         self.schedule_load(0, self.scenario.load_s or self.scenario.close_s)
@@ -265,7 +279,12 @@ class Election:
             await self.wait_for_json(server, "/v1/result")
         for task in self._observer_tasks:
             task.cancel()
-        await self.run_command("export", "--election", "election", "--output", "record")
+        export = ("export", "--election", "election", "--output", "record")
+        if lost_count := len(self.history.destroyed_evidence):
+            await self.run_command(*export, expected_status=1)
+            await self.run_command(*export, "--declare-lost", str(lost_count))
+        else:
+            await self.run_command(*export)
         lines = (self.directory / "record" / "evidence.jsonl").read_bytes().splitlines()
         self.history.lost_evidence = {
             bytes.fromhex(item["cluster_id"])
@@ -276,6 +295,22 @@ class Election:
         self.history.verify_output = await self.run_command(
             "verify", "record", expected_status=status
         )
+        await self.run_command("certificate", "record", "--output", "out", expected_status=status)
+        self.history.certificate = json.loads(
+            (self.directory / "out/certificate.json").read_bytes()
+        )
+        if self.scenario.has_mirror:
+            await self._compare_mirror_record()
+
+    async def _compare_mirror_record(self):
+        await self.mirror.wait_for_status(has_result=True, missing_evidence_count=0, problem=None)
+        await self.mirror.kill()
+        options = ("--election", "election", "--data", self.mirror.data_directory)
+        await self.run_command("export", *options, "--output", "mirror-record")
+        await self.run_command("verify", "mirror-record")
+        for name in ("result.json", "evidence.jsonl"):
+            files = {(self.directory / i / name).read_bytes() for i in ("record", "mirror-record")}
+            self.expect_condition(len(files) == 1, f"the mirror exports another {name}")
 
     def _list_honest_servers(self):
         malicious = self.history.malicious_servers

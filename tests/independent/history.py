@@ -22,11 +22,14 @@ class Frame(Struct):
 
 
 class Cast(Struct):
-    """One call of `VoterClient.cast`. `is_entitled` means that the voter must end up counted."""
+    """One call of `VoterClient.cast`. `is_entitled` means that the voter must end up counted.
+
+    `choice` has the selected option indexes of each question.
+    """
 
     voter_index: int
     public_key: bytes
-    choice: int
+    choice: list[list[int]]
     is_entitled: bool
     has_true_clock: bool
     began_s: float
@@ -62,6 +65,7 @@ class History(Struct):
     `destroyed_evidence` has the rolled-back servers for each cluster ID of which they had the only
     copies. `lost_evidence` has the cluster IDs whose evidence the exported record lacks.
     `dropped_ledger` is the ledger before a recovery from the older log rows in `restored_logs`.
+    `earlier_live_times_s` are the times of that ledger's responses.
     """
 
     manifest_json: bytes
@@ -79,5 +83,7 @@ class History(Struct):
     lost_evidence: set[bytes] = set()
     dropped_ledger: list[tuple[bytes, bytes]] = []
     restored_logs: list[bytes] = []
+    earlier_live_times_s: list[float] = []
+    certificate: dict[str, Any] = {}
     verify_output: str = ""
     failures: list[str] = []

@@ -98,14 +98,17 @@ def check_decryption(history, record):
         item for item in history.responses if (item.path, item.status) == ("/v1/result", 200)
     ]
     for counts in {
-        tuple(item.body["counts"])
+        tuple(item.body["questions"][index]["counts"][option] for index, option in record.slots)
         for item in results
         if item.server_index not in history.malicious_servers
     }:
-        for slot, commitment in enumerate(decode_points(record.compute_total())[1::2]):
+        commitments = decode_points(record.compute_total())[1::2]
+        if len(commitments) != len(counts):
+            yield f"the total has {len(commitments)} slots, expected {len(counts)}"
+        for slot, commitment in enumerate(commitments):
             terms = [(weights[position], points[slot]) for position, points in shares.items()]
-            if sum_products([(counts[slot + 1], derive_value_generator()), *terms]) != commitment:
-                yield f"slot {slot} does not decrypt to {counts[slot + 1]}"
+            if sum_products([(counts[slot], derive_value_generator()), *terms]) != commitment:
+                yield f"slot {slot} does not decrypt to {counts[slot]}"
 
 
 KEY_CHECKS = (check_key_proofs, check_decryption)

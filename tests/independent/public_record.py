@@ -14,6 +14,10 @@ from nacl.signing import VerifyKey
 
 MIN_SET_SIZE = 10
 POINT_SIZE = 65
+CHECKPOINT_FIELDS = (
+    *("term", "size", "root", "signatures"),
+    *("kind", "next_size", "next_root", "recovery_digest"),
+)
 
 
 class Entry(NamedTuple):
@@ -52,9 +56,22 @@ def is_signature_valid(public_key, digest, signature):
     return True
 
 
+def list_bodies(history, path):
+    responses = history.responses
+    return [(item, item.body) for item in responses if item.path == path and item.status == 200]
+
+
+def is_single_choice(question):
+    return question["min_choices"] == question["max_choices"] == 1
+
+
 def decode_json_checkpoint(body):
     names = ("root", "next_root", "signatures", "recovery_digest")
     return body | {name: b64decode(body.get(name, "")) for name in names}
+
+
+def decode_reported_checkpoint(entry):
+    return dict(zip(CHECKPOINT_FIELDS, entry.fields, strict=True))
 
 
 class PublicRecord:
@@ -76,6 +93,11 @@ class PublicRecord:
         ]
         extensions_s = [entry.fields[4] for entry in self.list_accepted("amended")]
         self.closes_at_s = max([self.manifest["closes_at_s"], *extensions_s])
+        self.slots = [
+            (question_index, option)
+            for question_index, question in enumerate(self.manifest["questions"])
+            for option in range(is_single_choice(question), len(question["options"]))
+        ]
         self._roots = {}
 
     def list_accepted(self, tag):
@@ -124,11 +146,25 @@ class PublicRecord:
             for start in range(0, len(vectors[0]), POINT_SIZE)
         )
 
-    def compute_closing_root(self):
+    def count_members(self):
         kinds = [entry.fields[1] for entry in self.list_accepted("amended")]
-        member_count = self.manifest["roll_size"] + kinds.count("add") - kinds.count("remove")
-        fields = (self.get_election_key(), self.compute_total(), len(self.ballots), member_count)
-        return hash_fields("closing-root", *fields)
+        return self.manifest["roll_size"] + kinds.count("add") - kinds.count("remove")
+
+    def compute_closing_root(self):
+        fields = (self.compute_total(), len(self.ballots), self.count_members())
+        return hash_fields("closing-root", self.get_election_key(), *fields)
+
+    def compute_recovery_digest(self, size):
+        """Return the recovery digest of `rows[:size]`."""
+        digest, reported_digests = b"", []
+        for entry in (entry for entry in self.entries[:size] if entry.is_accepted):
+            if entry.tag == "rollback_reported":
+                reported_digests.append(decode_reported_checkpoint(entry)["recovery_digest"])
+            elif entry.tag == "recovered":
+                term, index, _, nonce = entry.fields
+                digest = hash_fields("recoveries", digest, term, index, nonce, *reported_digests)
+                reported_digests = []
+        return digest
 
     def is_signed_by_officer(self, entry, domain):
         *fields, signature = entry.fields
@@ -138,8 +174,11 @@ class PublicRecord:
     def count_signers(self, signatures, domain, *fields):
         """Return how many distinct servers validly signed the hash of `domain` and `fields`."""
         digest = hash_fields(domain, self.manifest_digest, *fields)
-        keys = [b64decode(server["signing_key"]) for server in self.manifest["servers"]]
-        return len({i for i, item in signatures if is_signature_valid(keys[i], digest, item)})
+        return len({index for index, item in signatures if self.is_signed_by(index, digest, item)})
+
+    def is_signed_by(self, server_index, digest, signature):
+        key = b64decode(self.manifest["servers"][server_index]["signing_key"])
+        return is_signature_valid(key, digest, signature)
 
     def has_checkpoint_quorum(self, checkpoint):
         """Return whether as many servers signed `checkpoint` as its kind requires."""

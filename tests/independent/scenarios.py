@@ -13,12 +13,29 @@ from dataclasses import dataclass
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import generate_credential
+from ruvera.election.decision_rules import Rules, VoteBase
+from ruvera.election.question import Question
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY
 
 SUPERSEDED_EXIT_STATUS = 3
 AMENDMENT_TIMEOUT_S = 60
 OFFICER_DELAY_S = 10
+SEVERAL_QUESTIONS = (
+    Question(text="Chair", options=("A", "B", "None"), rules=Rules(none_option=2)),
+    Question(
+        text="Board",
+        options=("C", "D", "E", "F", "Blank"),
+        max_choices=3,
+        exclusive_options=(4,),
+        rules=Rules(seats=2, abstention_options=(4,), quorum_fraction=(1, 100)),
+    ),
+    Question(
+        text="Motion",
+        options=("Yes", "No"),
+        rules=Rules(motion_option=0, required_fraction=(1, 2), base=VoteBase.BALLOTS),
+    ),
+)
 
 
 @dataclass(frozen=True)
@@ -31,6 +48,8 @@ class Scenario:
     grace_s: int = 60
     load_s: int | None = None
     attacker_index: int | None = None
+    questions: tuple = ()
+    has_mirror: bool = False
 
 
 SCENARIOS = {}
@@ -59,7 +78,9 @@ async def find_leader_at(election, time_s):
     return await election.find_leader()
 
 
-@register_scenario(server_count=3, casts_per_s=8, startup_s=12, close_s=22, grace_s=25)
+@register_scenario(
+    server_count=3, casts_per_s=8, startup_s=12, close_s=22, grace_s=25, questions=SEVERAL_QUESTIONS
+)
 async def wipe_leader_and_kill_all(election):
     while not election.count_receipts():
         await asyncio.sleep(0.1)
@@ -292,6 +313,15 @@ async def kill_all_across_close(election):
     await election.start_servers(election.servers[:2])
     await election.sleep_until(125)
     await election.start_servers(election.servers[2:])
+
+
+@register_scenario(server_count=5, casts_per_s=5, grace_s=30)
+async def pause_all_across_close(election):
+    """Every process stops for longer than the grace, and two clocks are wrong afterwards."""
+    leader, followers = await find_leader_at(election, 45)
+    leader.update_settings(clock_offset_s=3600)
+    followers[0].update_settings(clock_offset_s=-45)
+    await asyncio.gather(*(server.pause(85) for server in election.servers))
 
 
 @register_scenario(server_count=8)

@@ -1,4 +1,4 @@
-"""One server process on the loopback interface, and the faults that apply to it."""
+"""One server or mirror process on the loopback interface, and the faults that apply to it."""
 
 import asyncio
 import json
@@ -38,12 +38,9 @@ class Server:
 
     async def start(self):
         self._record_fault("start")
-        directories = (self.directory.parent / "election", self.key_directory, self.data_directory)
-        arguments = (*directories, HOST, json.dumps(self.settings))
         self.process_start_s = time.time()
         with (self.directory / "server.log").open("ab") as log_file:
-            module = "tests.independent.server_main"
-            self.process = await start_child(module, *arguments, log_file=log_file)
+            self.process = await start_child(*self._build_command(), log_file=log_file)
 
     async def kill(self):
         """Send SIGKILL. Record a failure if the process has exited by itself."""
@@ -107,6 +104,10 @@ class Server:
             json.loads(path.read_bytes()) for path in self.key_directory.glob("election-*.json")
         ]
 
+    def _build_command(self):
+        directories = (self.directory.parent / "election", self.key_directory, self.data_directory)
+        return "tests.independent.server_main", *directories, HOST, json.dumps(self.settings)
+
     def _query_database(self, query):
         """Return the one column of `query`. It opens a copy, since SQLite would recover the WAL."""
         if not self.data_directory.exists():
@@ -119,3 +120,27 @@ class Server:
 
     def _record_fault(self, description):
         self._history.faults.append((time.time(), f"{self.directory.name}: {description}"))
+
+
+class Mirror(Server):
+    """`ruvera mirror`. Its key directory stays empty."""
+
+    def __init__(self, directory, history):
+        super().__init__(-1, None, directory, history)
+        self.key_directory.mkdir(parents=True)
+
+    async def wait_for_status(self, min_ledger_size=0, **expected_fields):
+        """Return the first status with `expected_fields` that is written after this call."""
+        path = self.data_directory / "status.json"
+        path.unlink(missing_ok=True)
+        while True:
+            await asyncio.sleep(0.1)
+            if path.exists():
+                status = json.loads(path.read_bytes())
+                is_expected = expected_fields.items() <= status.items()
+                if is_expected and status["ledger_size"] >= min_ledger_size:
+                    return status
+
+    def _build_command(self):
+        options = ("--election", self.directory.parent / "election", "--data", self.data_directory)
+        return "tests.independent.mirror_main", "mirror", *options

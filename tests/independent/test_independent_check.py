@@ -6,17 +6,17 @@ from copy import deepcopy
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from tests.independent.checks import CHECKS, list_bodies, list_violations
+from tests.independent.checks import CHECKS, list_violations
 from tests.independent.election import list_files_with_shares
 from tests.independent.history import Frame, Response
-from tests.independent.public_record import PublicRecord
+from tests.independent.public_record import CHECKPOINT_FIELDS, PublicRecord, list_bodies
 from tests.independent.run import record_scenario
 
 ACCEPTED_VERDICT = msgpack.encode([None, [], False])
 
 
 def encode_row(*fields):
-    return b"\3" + msgpack.encode(fields), ACCEPTED_VERDICT
+    return b"\5" + msgpack.encode(fields), ACCEPTED_VERDICT
 
 
 def generate_corruptions(history):
@@ -24,6 +24,7 @@ def generate_corruptions(history):
     record = PublicRecord(history)
     cast = next(cast for cast in history.casts if cast.reason == "saved")
     end_s = history.responses[-1].time_s
+    other_choice = [*cast.choice[:-1], [cast.choice[-1][0] ^ 1]]
 
     def add_cast(**fields):
         return replace(history, casts=[*history.casts, replace(cast, **fields)])
@@ -54,7 +55,7 @@ def generate_corruptions(history):
     wrong_proof = cast.receipt | {"entry": cast.receipt["entry"] | {"proof": b""}}
     yield "receipts", "does not prove", add_cast(receipt=wrong_proof)
     yield "receipts", "lacks", small_subtotal
-    yield "receipts", "is counted", add_cast(choice=cast.choice ^ 1, commitment_digests=[])
+    yield "receipts", "is counted", add_cast(choice=other_choice, commitment_digests=[])
     samples = [replace(sample, logs=sample.logs[:1]) for sample in history.disk_samples]
     yield "durability", "on 1 disks", replace(history, disk_samples=samples)
     yield "exposure", "3 sums", add_frames(end_s, *(("release", bytes(size)) for size in range(3)))
@@ -82,11 +83,16 @@ def generate_corruptions(history):
     share_row = record.rows[record.list_accepted("decryption_shared")[0].index]
     early_share = {0: [share_row, *record.rows]}
     yield "result_secrecy", "share", replace(history, ledgers=early_share)
-    yield "tally", "expected", add_cast(choice=cast.choice ^ 1)
+    yield "tally", "expected", add_cast(choice=other_choice)
+    yield "tally", "top-level", add_response("/v1/result", counts=[0])
+    questions = deepcopy(list_bodies(history, "/v1/result")[-1][1]["questions"])
+    questions[1]["outcome"]["winning_options"] = [4]
+    yield "outcomes", "question 1", add_response("/v1/result", questions=questions)
     yield "agreement", "ledger", replace(history, ledgers=history.ledgers | early_share)
     yield "agreement", "checkpoint", add_response("/v1/checkpoint", size=1)
     yield "agreement", "diverges", add_response("/v1/checkpoint", size=len(record.rows) + 1)
     yield "agreement", "no quorum", add_response("/v1/checkpoint", signatures="")
+    yield "agreement", "recovery_digest", add_response("/v1/checkpoint", recovery_digest="AA==")
     yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
     yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
     refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
@@ -108,15 +114,36 @@ def generate_corruptions(history):
     yield "deadline", "opened after", append_row(encode_row("cluster_opened", b"", 0, [], []))
     yield "deadline", "majority", replace_entry("grace_ended", lambda _, items: (0, items))
     yield "amendments", "lacks", replace(history, amendment_signatures=[b""])
-    revocation = encode_row("amended", 1, "revoke", cast.voter_index, b"", 0, b"")
+    revocation = encode_row("amended", 1, "revoke", cast.voter_index, b"", 0, b"", b"", b"1", b"")
+    yield "amendments", "chain", append_row(revocation)
     yield "amendments", "counted voter", append_row(revocation)
     yield "amendments", "did not sign", append_row(revocation)
     yield "amendments", "invalid code", replace(history, ledgers={0: [revocation, *record.rows]})
-    recovery = encode_row("recovered", 1, 1, [])
+    recovery = encode_row("recovered", 1, 1, [], b"")
     yield "recovery", "recorded: True", append_row(recovery)
     yield "resumption", "no quorum", append_row(recovery)
     yield "resumption", "precedes", replace(history, ledgers={0: [recovery, *record.rows]})
     yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", b"", 0, b""))
+
+    report = encode_row("rollback_reported", *(checkpoint.get(i, b"") for i in CHECKPOINT_FIELDS))
+    yield "rollback_reports", "contradicts nothing", append_row(report)
+    yield "rollback_reports", "no quorum", append_row(report)
+    yield "rollback_reports", "certificate", append_row(report)
+    yield "rollback_reports", "awaited", replace(history, ledgers={0: [report, *record.rows]})
+    late_tick = append_row(encode_row("voting_ticked", b"", 1000, []))
+    yield "voting_ticks", "0 signers", late_tick
+    yield "voting_ticks", "no server ran", late_tick
+    false_outage = {"outages": [{"started_at_s": 0, "ended_at_s": 30}]}
+    yield "voting_ticks", "the certificate lists", replace(history, certificate=false_outage)
+    rows = [row for row in record.rows if b"voting_ticked" not in row[0]]
+    yield "voting_ticks", "was cast and saved", replace(history, ledgers={0: rows})
+    unsigned_tick = replace_entry("grace_ticked", lambda *fields: (*fields[:3], [9] * 9, fields[4]))
+    yield "grace_ticks", "0 signers", unsigned_tick
+    yield (
+        "grace_ticks",
+        "ticks give",
+        replace_entry("grace_ended", lambda ms, items: (ms + 1, items)),
+    )
 
     lookup = next(r for r in history.responses if "/receipts/" in r.path and r.status == 200)
     wrong_entry = lookup.body["entry"] | {"proof": ""}

@@ -83,6 +83,15 @@ class RecordingConnection:
         self._cast.frames.append(record)
 
 
+def draw_answer(question, rng):
+    """Return the sorted option indexes of a random valid answer to `question`."""
+    options = range(len(question.options))
+    if (option := rng.choice(options)) in question.exclusive_options:
+        return [option]
+    others = [item for item in options if item not in question.exclusive_options]
+    return sorted(rng.sample(others, rng.randint(question.min_choices, question.max_choices)))
+
+
 async def run_voter(election, voter):
     """Cast, and obey each instruction to vote again, with a new random choice."""
     store, began_s = MemoryStateStore(), time.time()
@@ -95,7 +104,7 @@ async def _cast_ballot(election, voter, store, began_s):
     cast = Cast(
         voter.credential.voter_index,
         voter.credential.derive_signing_key(manifest.election_id).public_key,
-        choice=rng.randrange(len(manifest.options)),
+        choice=[draw_answer(question, rng) for question in manifest.questions],
         is_entitled=voter.is_entitled and voter.vanish_tag is None,
         has_true_clock=voter.clock_offset_s == 0,
         began_s=began_s,

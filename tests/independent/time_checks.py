@@ -1,0 +1,96 @@
+"""Checks of the ticks, the outages and the grace. Like `checks`, they import no product code."""
+
+from itertools import pairwise
+from math import inf
+from statistics import median_low
+
+from msgspec import msgpack
+
+from tests.independent.public_record import hash_fields, list_bodies
+
+INTERVAL_S = 30
+MIN_PAUSE_S = 2
+MAX_PAUSE_S = 3600
+# A server is live shortly before it answers, and until it notices a failure.
+LIVE_SLACK_S = 5
+
+
+def check_voting_ticks(history, record):
+    """An interval has a tick only if a server had a quorum in it, and always if it saved a ballot."""
+    opens_at_s, indexes = record.manifest["opens_at_s"], set()
+    times_s = [
+        item.time_s for item, body in list_bodies(history, "/v1/status") if body["has_quorum"]
+    ]
+    times_s += history.earlier_live_times_s
+    for entry in record.list_accepted("voting_ticked"):
+        indexes.add(index := entry.fields[1])
+        if (count := record.count_statement_signers(entry)) <= 2 * record.fault_limit:
+            yield f"entry {entry.index} has {count} signers"
+        middle_s = opens_at_s + (index + 0.5) * INTERVAL_S
+        if all(abs(time_s - middle_s) > INTERVAL_S / 2 + LIVE_SLACK_S for time_s in times_s):
+            yield f"no server ran in interval {index}, which has a tick"
+    for cast in history.casts:
+        if cast.reason == "saved":
+            first, last = (int(s - opens_at_s) // INTERVAL_S for s in (cast.cast_s, cast.ended_s))
+            if indexes.isdisjoint(range(first, last + 1)):
+                yield f"the ballot of voter {cast.voter_index} was cast and saved in an outage"
+    ends_s = [entry.fields[0] / 1000 for entry in record.list_accepted("grace_ended")]
+    expected_outages = [
+        (start_s, opens_at_s + index * INTERVAL_S)
+        for previous, index in pairwise([-1, *sorted(indexes)])
+        if index > previous + 1
+        and (start_s := opens_at_s + (previous + 1) * INTERVAL_S) < min(ends_s, default=inf)
+    ]
+    outages = [
+        (item["started_at_s"], item["ended_at_s"])
+        for item in history.certificate.get("outages", ())
+    ]
+    if outages != expected_outages:
+        yield f"the certificate lists the outages {outages}, expected {expected_outages}"
+
+
+def count_grace_signers(entry, record):
+    *fields, pauses_ms, statements = entry.fields
+    unsigned = msgpack.encode([entry.tag, *fields, [], []])
+    message = hash_fields("statement", record.manifest_digest, unsigned)
+    return len(
+        {
+            server
+            for (server, signature), pause_ms in zip(statements, pauses_ms, strict=False)
+            if record.is_signed_by(server, hash_fields("grace-pause", message, pause_ms), signature)
+        }
+    )
+
+
+def compute_pause_s(ticks, grace_ms):
+    """Return the pause that the accepted `ticks` of the last closing time give."""
+    pairs, live_ms = [(0, 0)], 0
+
+    def add_pair(pair_live_ms, pause_s):
+        if pause_s >= pairs[-1][1] + MIN_PAUSE_S:
+            pairs.append((pair_live_ms, round(pause_s)))
+
+    for entry in ticks:
+        live_ms, pause_s = entry.fields[2], median_low(entry.fields[3]) / 1000
+        while pairs[-1][1] >= pause_s + MIN_PAUSE_S:
+            add_pair(pairs.pop()[0], pause_s)
+        add_pair(live_ms, pause_s)
+    if live_ms < grace_ms:
+        return MAX_PAUSE_S
+    return min(max(pause_s for ms, pause_s in pairs if ms <= grace_ms), MAX_PAUSE_S)
+
+
+def check_grace_ticks(_history, record):
+    """A majority signs each tick of the grace, and the grace ends when those ticks say."""
+    ticks, grace_s = record.list_accepted("grace_ticked"), record.manifest["grace_s"]
+    for entry in ticks:
+        if (count := count_grace_signers(entry, record)) < record.majority:
+            yield f"entry {entry.index} has {count} signers"
+    current_ticks = [entry for entry in ticks if entry.fields[1] == 1000 * record.closes_at_s]
+    end_ms = 1000 * (record.closes_at_s + grace_s + compute_pause_s(current_ticks, 1000 * grace_s))
+    for entry in record.list_accepted("grace_ended"):
+        if entry.fields[0] != end_ms:
+            yield f"the grace ended at {entry.fields[0]} ms, and the ticks give {end_ms}"
+
+
+TIME_CHECKS = (check_voting_ticks, check_grace_ticks)
