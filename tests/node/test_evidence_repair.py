@@ -234,7 +234,7 @@ def test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down(elec
     # Holders that ask each other must not start a search with each request.
     assert len(requests) < 5 * election.manifest.server_count**2
     source.crash()
-    election.wait_until(lambda: repair.is_restored, 2 * REPAIR_TIME_S, "readiness")
+    election.wait_until(lambda: repair.is_restored, REPAIR_TIME_S, "readiness")
 
 
 def test_server_is_not_ready_while_its_source_answers_too_late_to_be_live(election):

@@ -17,6 +17,12 @@ from tests.simulation.world import START_WALL_TIME_S
 from tests.support.ledgers import add_statements
 
 TOLERANCE_S = 4
+K218 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K218: two slow clocks of four date ticks early"
+)
+K226 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K226: two clocks face two, and none knows the fifth"
+)
 
 
 @pytest.fixture(params=[2, ticks.VOTING_TICK_INTERVAL_S])
@@ -254,11 +260,12 @@ def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count,
 
 
 @pytest.mark.parametrize(
-    ("server_count", "running_count", "clock_offset_s"), [(8, 0, -3600), (8, 1, -60), (5, 1, -60)]
+    ("server_count", "running_count", "clock_offset_s", "clock_error_s"),
+    [(8, 0, -3600, 0), (8, 1, -60, 0), (5, 1, -60, 60), pytest.param(5, 1, -60, 0, marks=K218)],
 )
 @pytest.mark.usefixtures("resolution_s")
 def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
-    server_count, running_count, clock_offset_s
+    server_count, running_count, clock_offset_s, clock_error_s
 ):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
     ceremony.run_until_time(50)
@@ -281,7 +288,6 @@ def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
     for host in ceremony.hosts:
         host.clock_offset_s = 0
     live_s += measure_live_time_s(ceremony, 10)
-    clock_error_s = -clock_offset_s if server_count == 5 else 0
     check_outages(
         ceremony, expected_outage, until_s=expected_outage[1], clock_error_s=clock_error_s
     )
@@ -546,6 +552,11 @@ def test_restarted_servers_that_trust_their_slow_clocks_shorten_the_record_by_at
     check_outages(run_outages_with_two_slow_clocks(-20), (50, 122), until_s=200, clock_error_s=20)
 
 
+@pytest.mark.parametrize("resolution_s", [2, pytest.param(30, marks=K218)], indirect=True)
+def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_outage(resolution_s):
+    check_outages(run_outages_with_two_slow_clocks(-20), (50, 122), until_s=200)
+
+
 @pytest.mark.parametrize("late_server_count", [0, 3])
 @pytest.mark.usefixtures("resolution_s")
 def test_recovery_from_backups_covers_every_dropped_outage(late_server_count):
@@ -601,9 +612,7 @@ def test_tick_in_the_future_does_not_delay_the_close():
     ceremony.wait_for_phase(Phase.DECRYPTED)
 
 
-@pytest.mark.parametrize("restarted_count", [2, 4])
-@pytest.mark.usefixtures("resolution_s")
-def test_servers_that_boot_with_fast_clocks_use_none_of_the_grace(restarted_count):
+def restart_with_two_fast_clocks(restarted_count):
     ceremony = Ceremony(5, close_s=400)
     ceremony.run_until_time(20)
     ceremony.hosts[4].crash()
@@ -611,11 +620,22 @@ def test_servers_that_boot_with_fast_clocks_use_none_of_the_grace(restarted_coun
         host.clock_offset_s = 7200
     restart_hosts(ceremony, ceremony.hosts[:restarted_count], 5)
     ceremony.run_until_time(50)
+    return ceremony
+
+
+@pytest.mark.parametrize("restarted_count", [2, 4])
+@pytest.mark.usefixtures("resolution_s")
+def test_servers_that_boot_with_fast_clocks_use_none_of_the_grace(restarted_count):
+    ceremony = restart_with_two_fast_clocks(restarted_count)
     for server in ceremony.world.list_programs():
         assert server.clock.get_remaining_grace_s() == 6
-        if restarted_count == 2:  # The other two confirm the time, since they read the fifth clock.
-            assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
     check_outages(ceremony, (20, 37))
+
+
+@pytest.mark.parametrize("restarted_count", [2, pytest.param(4, marks=K226)])
+def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(restarted_count):
+    for server in restart_with_two_fast_clocks(restarted_count).world.list_programs():
+        assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
 
 
 @pytest.mark.usefixtures("resolution_s")

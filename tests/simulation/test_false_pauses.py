@@ -139,6 +139,18 @@ def test_leader_cannot_pause_the_grace_of_servers_that_admit_voters():
         wait_until_grace_ends(election, EXTENSION_WINDOW_S)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K29: a malicious leader gets one false pause"
+)
+def test_leader_cannot_move_the_certified_end_while_servers_admit_voters():
+    with ScriptedElection(SERVER_COUNT) as election:
+        start_grace(election, lambda elapsed_s: elapsed_s < 10)
+        overstate_pauses(election, lambda _: 10_000)
+        wait_until_grace_ends(election, GRACE_S + EXTENSION_WINDOW_S)
+        state = election.get_state()
+        assert state.grace_ended_at_s == state.closes_at_s + GRACE_S
+
+
 @pytest.mark.parametrize("is_attacked", [False, True])
 def test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace(is_attacked):
     with ScriptedElection() as election:

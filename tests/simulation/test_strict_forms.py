@@ -46,12 +46,22 @@ def test_voters_who_never_dealt_are_told_not_saved_after_an_outage(election, out
     assert {device.result.reason for device in devices} == {"too_few_voters"}
 
 
-@pytest.mark.parametrize("has_mirror", [True, False])
-def test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror(has_mirror):
+@pytest.mark.parametrize(("has_mirror", "delay_s"), [(True, 1), (False, 0)])
+def test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror(has_mirror, delay_s):
     with MaliciousElection(0, 5, [], [], 30) as election:
         with SimulatedMirror(election.world, election.manifest) if has_mirror else nullcontext():
-            devices = recover_disks_from_before_the_receipts(election, delay_s=1)
+            devices = recover_disks_from_before_the_receipts(election, delay_s)
         assert election.get_state().ballot_count == (len(devices) if has_mirror else 0)
+
+
+def test_loss_of_the_disks_right_after_the_receipts_drops_nothing_that_a_mirror_has():
+    with (
+        MaliciousElection(0, 5, [], [], 30) as election,
+        SimulatedMirror(election.world, election.manifest) as mirror,
+    ):
+        recover_disks_from_before_the_receipts(election)
+        mirror.wait_until_current(requires_evidence=False)
+        assert mirror.mirror.get_status().dropped_entry_count == 0
 
 
 def test_leader_that_spoils_clusters_makes_nobody_vote_again():
