@@ -96,6 +96,10 @@ async def restore_all_beside_faulty_mirror(election):
     await mirror.start()
     await restore_servers(election)
     await wait_for_receipt(election)
+    # This succeeds once the servers have the evidence of which the mirror had the only copy.
+    await election.run_command(
+        "export", "--election", "election", "--output", "early", "--without-result"
+    )
     await mirror.wipe_disk()
     await mirror.start()
     await election.wait_for_json(servers[2], "/v1/result")
