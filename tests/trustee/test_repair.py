@@ -1,10 +1,14 @@
 """Servers restore from a mirror what all of them have lost. Times are virtual."""
 
+import asyncio
+
 import pytest
 
 from ruvera.consensus.mirror_offers import MIRROR_WAIT_S
 from ruvera.protocol.evidence import verify_evidence
+from ruvera.trustee.http_network import TRANSFER_TIMEOUT_S
 from tests.node.test_evidence_store import fetch_evidence
+from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.violations import ViolationError
 from tests.trustee.support import (
@@ -97,6 +101,59 @@ def test_start_waits_for_the_mirror_that_is_ahead(election, mirror):
         mirror.start()
         election.wait_until_open()
     verify_subtotals(election, BALLOT_COUNT)
+
+
+def disconnect_servers(election, mirror, duration_s):
+    world = election.world
+    mirror.network.unreachable_servers.update(range(5))
+    world.message_filters.append(drop_message := lambda *_: False)
+    world.schedule(duration_s, mirror.network.unreachable_servers.clear)
+    world.schedule(duration_s, lambda: world.message_filters.remove(drop_message))
+
+
+@pytest.mark.parametrize("duration_s", [17, 19])
+def test_start_waits_for_the_mirror_if_the_network_returns_late(election, mirror, duration_s):
+    snapshot = Snapshot(election)
+    cast_ballots(election)
+    snapshot.restore_servers(with_keys=True)
+    disconnect_servers(election, mirror, duration_s)
+    measure_start_s(election)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+def test_empty_servers_wait_for_a_mirror_before_they_discard_commits(election, mirror):
+    cast_ballots(election)
+    crash_servers(election)
+    for host in election.world.hosts:
+        host.wipe_disk()
+    disconnect_servers(election, mirror, 17)
+    recover_servers(election, may_discard_commits=True)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+def test_server_that_hangs_in_an_upload_keeps_no_other_from_the_entries(monkeypatch):
+    """With four servers, the mirror uploads to one at a time, and three suffice for a start."""
+    with (
+        MaliciousElection(0, 4, [], []) as election,
+        SimulatedMirror(election.world, election.manifest) as mirror,
+    ):
+        election.wait_until_open()
+        mirror.wait_until_current()
+        election.world.run_for(1)
+        snapshot, send_upload, hung_servers = Snapshot(election), mirror.network.send_upload, []
+
+        async def hang_in_first_transfer(server, upload):
+            if not hung_servers and len(upload.ledger_slice.records) > 1:
+                hung_servers.append(server)
+                election.crash_server(election.manifest.servers.index(server))
+                await asyncio.sleep(TRANSFER_TIMEOUT_S)
+            return await send_upload(server, upload)
+
+        monkeypatch.setattr(mirror.network, "send_upload", hang_in_first_transfer)
+        cast_ballots(election)
+        snapshot.restore_servers(with_keys=True)
+        measure_start_s(election)
+        assert hung_servers and election.get_state().ballot_count == BALLOT_COUNT
 
 
 def test_start_is_delayed_only_by_a_mirror_that_does_not_answer(election):

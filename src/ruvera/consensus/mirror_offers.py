@@ -11,6 +11,8 @@ from ruvera.consensus.mirror_slices import get_history
 from ruvera.consensus.offer_table import MAX_STALLED_POLLS, OfferTable
 
 MIRROR_WAIT_S = 15.0
+# A mirror repeats a request to an unreachable server within half of this time.
+RECONNECTION_WAIT_S = 10.0
 # With this many tokens, a further mirror goes unrecorded, so every start waits for the whole time.
 MAX_TOKEN_COUNT = 64
 # An upload of fewer entries for each poll of the peers eventually times out.
@@ -25,7 +27,8 @@ class MirrorOffers:
         self._peer_offers = peer_offers
         self._tokens = set(context.store.read_mirror_tokens())
         self._answered_tokens: set[bytes] = set()
-        self._deadline_s = 0.0
+        self._heard_servers = {context.server_index}
+        self._deadline_s = self._reconnection_deadline_s = 0.0
         # The highest commit of each history that no other offered history extends.
         self._commits: dict[frozenset[bytes], ProvedCommit] = {}
         self._contradicting_roots: set[bytes] = set()
@@ -34,10 +37,14 @@ class MirrorOffers:
 
     @property
     def is_collecting(self) -> bool:
-        """Whether a known mirror has yet to show its checkpoint to this process."""
+        """Whether a mirror may have yet to show its checkpoint to this process."""
         context = self._context
         has_all = len(self._tokens) < MAX_TOKEN_COUNT and self._tokens <= self._answered_tokens
-        return not (has_all or context.is_ready) and context.clock.get_time_s() < self._deadline_s
+        # A server that may discard commits has often lost its tokens with its data.
+        if context.is_ready or (has_all and not context.safety.may_discard_commits):
+            return False
+        deadline_s = max(self._reconnection_deadline_s, 0.0 if has_all else self._deadline_s)
+        return context.clock.get_time_s() < deadline_s
 
     @property
     def is_pending(self) -> bool:
@@ -57,6 +64,16 @@ class MirrorOffers:
     def start(self) -> None:
         """Start the wait for the mirrors' checkpoints."""
         self._deadline_s = self._context.clock.get_time_s() + MIRROR_WAIT_S
+
+    def record_peer(self, peer: int) -> None:
+        """Extend the wait at the first message of each peer, until a quorum has been heard.
+
+        Before that, this machine may have had no network, and then no mirror could answer.
+        """
+        servers = self._heard_servers
+        if peer not in servers and len(servers) < self._context.manifest.quorum:
+            servers.add(peer)
+            self._reconnection_deadline_s = self._context.clock.get_time_s() + RECONNECTION_WAIT_S
 
     def register_token(self, token: bytes) -> None:
         """Store that the mirror with `token` exists, so that each later start waits for it."""

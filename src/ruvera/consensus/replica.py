@@ -361,6 +361,7 @@ class Replica:
         def handle_message(sender: int, message: MessageT) -> None:
             # Until its whole log is loaded, this server counts as unreachable.
             if self._context.is_running:
+                self._view_change.lock_transfer.mirror_offers.record_peer(sender)
                 handler(sender, message)
 
         self._context.runtime.subscribe(message_type, handle_message)

@@ -18,7 +18,9 @@ logger = logging.getLogger(__name__)
 # A restarted server waits 15 s, which covers this interval, a timeout and a retry.
 IDLE_INTERVAL_S = 5.0
 RETRY_INTERVAL_S = 1.0
-UPLOAD_SLICE_BYTES = 256 * 2**10
+UPLOAD_SLICE_BYTES = 128 * 2**10
+# A server that hangs must free its slot well within the 60 s for which the others await entries.
+SLICE_TIMEOUT_S = 20.0
 
 
 class ServerRepair:
@@ -63,17 +65,21 @@ class ServerRepair:
         """Show the checkpoint, and then send the entries that are demanded."""
         log = self._ledger.log
         offer = self._build_offer(token)
-        if (await self._network.send_upload(server, offer)).first_index is None:
+        if await self._send_slice(server, offer) is None:
             return
         async with self._ledger_slots:
             # `server` may have fetched entries from its peers meanwhile.
-            start, min_start = (await self._network.send_upload(server, offer)).first_index, 0
+            start, min_start = await self._send_slice(server, offer), 0
             while start is not None and min_start <= start < log.committed_size:
                 logger.info("uploading the entries from %d on to server %s", start, server.name)
                 item = build_slice(log, start, UPLOAD_SLICE_BYTES)
                 min_start = start + 1 if item is None else item.end_index
-                demand = await self._network.send_upload(server, MirrorUpload(token, item))
-                start = demand.first_index
+                start = await self._send_slice(server, MirrorUpload(token, item))
+
+    async def _send_slice(self, server: ServerInfo, upload: MirrorUpload) -> int | None:
+        """Return the index from which `server` then demands entries, if any."""
+        async with asyncio.timeout(SLICE_TIMEOUT_S):
+            return (await self._network.send_upload(server, upload)).first_index
 
     async def _upload_evidence(
         self, server: ServerInfo, token: bytes, demand: MirrorDemand
