@@ -16,7 +16,7 @@ LIVE_SLACK_S = 5
 
 
 def check_voting_ticks(history, record):
-    """An interval has a tick only if a server had a quorum in it, and always if it saved a ballot."""
+    """An interval has a tick only if the ledger had a quorum, and always if it saved a ballot."""
     opens_at_s, indexes = record.manifest["opens_at_s"], set()
     times_s = [
         item.time_s for item, body in list_bodies(history, "/v1/status") if body["has_quorum"]
