@@ -20,13 +20,26 @@ function fetchWithMaliciousServer(getCount: () => number | null, digest = manife
     const count = url === maliciousUrl ? 9 : getCount();
     if (count === null)
       return Response.json({ error: "not_available", message: "" }, { status: 409, headers });
-    return Response.json({ manifest_digest: "", member_count: count, questions: [] }, { headers });
+    const question = {
+      counts: [count, 5],
+      quorum_ballot_count: 0,
+      outcome: { decision: "rejected", winning_options: [], tied_options: [] },
+      deciding_figure: {
+        options: [1],
+        count: 5,
+        vote_count: 20,
+        is_tie: false,
+        required_count: 11,
+      },
+    };
+    const result = { manifest_digest: "", member_count: 20, questions: [question] };
+    return Response.json(result, { headers });
   });
   return fetchAgreedResult({ ...manifest, servers, faultLimit: 1 }, new AbortController().signal);
 }
 
 test("one server can neither change nor invent the result", async () => {
-  expect((await fetchWithMaliciousServer(() => 4))?.member_count).toBe(4);
+  expect((await fetchWithMaliciousServer(() => 4))?.questions[0]?.counts).toEqual([4, 5]);
   expect(await fetchWithMaliciousServer(() => null)).toBeNull();
 });
 
