@@ -192,6 +192,13 @@ def test_ids_with_a_spreadsheets_digit_groups_equal_the_clean_ones(tmp_path, sep
     assert read_members(path)[0] == list(map(str, numbers))
 
 
+@pytest.mark.parametrize("cell_format", ['="{}"', '"=""{}"""'])
+def test_id_that_an_export_wraps_in_a_text_formula_equals_the_clean_one(tmp_path, cell_format):
+    path, member_ids = tmp_path / "members.csv", ["00101", "00102", "A7"]
+    path.write_text("\n".join(["member_id", *map(cell_format.format, member_ids)]))
+    assert read_members(path)[0] == member_ids
+
+
 def test_decimal_zeros_are_kept_beside_ids_with_other_decimals(tmp_path):
     member_ids, path = ["101.0", "101.1", "102.0"], tmp_path / "members.csv"
     path.write_text("\n".join(["member_id", *member_ids]))

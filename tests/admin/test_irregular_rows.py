@@ -176,3 +176,21 @@ def test_only_columns_of_names_make_relatives_similar(run_command):
     write_rows(f"{HEADER},First name", *rows, *build_rows(IDS, ",Ana"))
     output = run_command(CHECK_COMMAND, 1).stderr
     assert "'Ana Maria Berg' resembles 'Maria Berg' on line 2" in output and "equal" not in output
+
+
+@pytest.mark.parametrize(
+    ("second_header", "row_format", "option"),
+    [
+        ("name,member_id,status,former status", "Eva {0},{0},active,left", ""),
+        ("Name,Member_ID,Status,Former status", "Eva {0},{0},active,left", ""),
+        ("member_id,name,former status,status", "{0},Eva {0},active,left", "--skip non-member"),
+    ],
+)
+def test_appended_list_with_another_column_order_is_refused(
+    run_command, second_header, row_format, option
+):
+    rows = [f"{item},Kim {item},active,left" for item in IDS]
+    appended_rows = [row_format.format(item) for item in range(2001, 2013)]
+    write_rows("member_id,name,status,former status", *rows, second_header, *appended_rows)
+    error = run_command(f"{CHECK_COMMAND} --eligible status=active {option}", 1).stderr
+    assert "line 14: a second header has the columns in another order" in error

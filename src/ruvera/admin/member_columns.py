@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from itertools import chain, islice
+from itertools import chain, islice, zip_longest
 from operator import itemgetter
 
 from ruvera.admin.member import (
@@ -47,6 +47,7 @@ class MemberColumns:
         self._select_fields = itemgetter(*indexes)
         self.named_count = max(index + 1 for index, cell in enumerate(header.cells) if cell)
         self.is_email_the_id = "member_id" not in columns
+        self._folded_names = [normalize_text(cell).casefold() for cell in header.cells]
         self._other_indexes = [
             index for index, name in enumerate(columns) if name not in Member.__struct_fields__
         ]
@@ -84,6 +85,14 @@ class MemberColumns:
             f"{text}; add the missing {delimiter!r}, or put quotation marks around a value with a "
             "line break. If the export omits empty last cells, pass --pad-short-rows"
         )
+
+    def is_reordered_header(self, member_id: str, cells: list[str]) -> bool:
+        """Return whether the row `cells`, whose ID is `member_id`, moves two names of `header`."""
+        names = self._folded_names
+        if member_id.casefold() not in names:
+            return False
+        pairs = zip_longest((normalize_text(cell).casefold() for cell in cells), names)
+        return len({cell for cell, name in pairs if cell and cell != name and cell in names}) > 1
 
     def may_be_header(self, line_number: int, cells: list[str]) -> bool:
         """Return whether `cells` may be the real header, and `header` a title that names the ID."""

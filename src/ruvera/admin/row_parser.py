@@ -31,6 +31,8 @@ NO_ADDRESS_NOTE = "members without an email address"
 _FORMATTED_ID_PATTERN = re.compile(
     r"(?!\d+$)(0|[1-9]\d*|[1-9]\d{0,2}(?:[,'\u2019]\d{3})+)(?:[.,](\d{1,2}))?", re.ASCII
 )
+# An export writes ="007", so that a spreadsheet shows 007.
+_TEXT_FORMULA_PATTERN = re.compile(r'="([^"]*)"')
 # A repeated header, or a total, comment or separator row, would otherwise receive a voting code.
 _NON_MEMBER_ID_PATTERN = re.compile(
     r"member.?id$|(grand |sub)?totals?($|[ :])|#( |$)|[\W_]+$", re.I
@@ -108,6 +110,13 @@ class RowParser:
         if len(cells) > len(header.columns) and "".join(cells[len(header.columns) :]).strip():
             raise InputError(self._columns.describe_cell_count(len(cells)))
         member, other_cells = self._columns.split_row(cells)
+        if self._columns.is_reordered_header(member.member_id, cells):
+            raise InputError(
+                "a second header has the columns in another order; give the rows below it the "
+                f"order of line {header.first_line_number}, and delete it"
+            )
+        if match := _TEXT_FORMULA_PATTERN.fullmatch(member.member_id):
+            member = Member(match[1].strip(), member.name, member.email)
         match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)
         if match and not self._keeps_decimals:
             if int(match[2] or 0):
