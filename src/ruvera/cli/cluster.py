@@ -40,6 +40,7 @@ _directory_option = click.option(
 class _ClusterOptions:
     directory: Path
     server_count: int
+    trustee_count: int
     voter_count: int
     option_count: int
     questions: tuple[Question, ...]
@@ -62,6 +63,7 @@ def manage_cluster() -> None:
 @click.option(
     "--voters", "voter_count", type=support.ROLL_SIZE, default=100, help="Test codes to write."
 )
+@support.trustees_option
 @support.option_count_option
 @support.questions_option
 @click.option("--open-s", type=support.DELAY, default=0, help="Seconds until voting opens.")
@@ -75,7 +77,7 @@ def manage_cluster() -> None:
 )
 @click.option("--foreground", "is_foreground", is_flag=True, help="Run until Ctrl-C.")
 def start_cluster(is_foreground: bool, **option_values: Any) -> None:
-    """Start the servers of a new election, and write its test codes."""
+    """Start the servers and trustees of a new election, and write its test codes."""
     options = _ClusterOptions(**option_values)
     if options.close_s <= options.open_s:
         raise click.UsageError("--close-s must be greater than --open-s")
@@ -94,7 +96,7 @@ def start_cluster(is_foreground: bool, **option_values: Any) -> None:
 @manage_cluster.command("stop")
 @_directory_option
 def stop_cluster(directory: Path) -> None:
-    """Stop the servers. The directory stays."""
+    """Stop the servers and trustees. The directory stays."""
     if not (directory / _PID_FILE).exists():
         raise InputError(f"{directory} holds no cluster; give the --directory of `cluster start`")
     with (directory / _PID_FILE).open() as pid_file:
@@ -145,6 +147,7 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
         roll_size,
         options.option_count,
         questions=options.questions,
+        trustee_count=options.trustee_count,
     )
     async with cluster:
         _write_codes(cluster, options.voter_count)
@@ -155,7 +158,8 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
         click.echo(f"Vote: ruvera vote --election {cluster.election_directory}")
         click.echo(f"Stop: ruvera cluster stop --directory {directory}")
         if not options.has_neighbors:
-            click.echo("A receipt needs 10 concurrent voters; --neighbors simulates the others.")
+            voters = "other voters" if options.trustee_count else "concurrent voters"
+            click.echo(f"A receipt needs {voters}; --neighbors simulates them.")
         click.echo(_READY_MESSAGE)
         await run_neighbors(cluster, options.voter_count)
         await asyncio.Event().wait()

@@ -41,6 +41,7 @@ def manage_fleet() -> None:
     required=True,
     help="CSV with the columns host, region (0 to 3), port and peer_port; one row a server.",
 )
+@support.trustees_option
 @click.option("--roll-size", type=support.ROLL_SIZE, required=True, help="Voters on the roll.")
 @support.option_count_option
 @support.questions_option
@@ -48,17 +49,18 @@ def manage_fleet() -> None:
 @_output_option
 def prepare_fleet(
     hosts_path: Path,
+    trustee_count: int,
     roll_size: int,
     option_count: int,
     questions: tuple[Question, ...],
     seed: int,
     output_directory: Path,
 ) -> None:
-    """Write a test roll and server keys, for any number of runs."""
+    """Write a test roll and the servers' and trustees' keys, for any number of runs."""
     addresses = [address for _, address in read_rows(hosts_path, election_setup.ServerAddress)]
     roll = election_setup.derive_roll(seed, roll_size)
     questions = questions or (build_default_question(option_count),)
-    election_setup.prepare_election(output_directory, addresses, roll, questions)
+    election_setup.prepare_election(output_directory, addresses, roll, questions, trustee_count)
     click.echo(f"Prepared {len(addresses)} servers and {roll_size} voters in {output_directory}")
 
 

@@ -25,6 +25,7 @@ COMMANDS = {
     "manifest": "ruvera.cli.manifest:manifest_group",
     "mirror": "ruvera.cli.mirror:run_mirror",
     "roll": "ruvera.cli.roll:roll_group",
+    "trustee": "ruvera.cli.trustee:trustee_group",
     "verify": "ruvera.cli.audit:verify_election",
     "init": "ruvera.cli.server:initialize_server",
     "page": "ruvera.cli.page:page_group",

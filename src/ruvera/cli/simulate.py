@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import click
+from click.core import ParameterSource
 
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
@@ -16,6 +17,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 
 @click.command(context_settings={"show_default": True})
 @click.option("--servers", "server_count", type=support.SERVER_COUNT, help="Servers to start.")
+@support.trustees_option
 @click.option("--trace", "trace_path", type=EXISTING_FILE, required=True, help="trace.csv.")
 @support.questions_option
 @click.option("--faults", "faults_path", type=EXISTING_FILE, help="faults.csv.")
@@ -49,6 +51,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 @support.seed_option
 def run_simulation(
     server_count: int | None,
+    trustee_count: int,
     trace_path: Path,
     questions: tuple[Question, ...],
     faults_path: Path | None,
@@ -68,9 +71,11 @@ def run_simulation(
     or a late driver. The record of the run must confirm that cause.
     """
     if election_directory is not None:
-        if server_count or faults_path or close_s or grace_s or roll_size:
+        trustees_source = click.get_current_context().get_parameter_source("trustee_count")
+        has_trustees = trustees_source is not ParameterSource.DEFAULT
+        if server_count or has_trustees or faults_path or close_s or grace_s or roll_size:
             raise click.UsageError(
-                "--servers, --faults, --close-s, --grace-s and --roll-size "
+                "--servers, --trustees, --faults, --close-s, --grace-s and --roll-size "
                 "cannot be used with --election"
             )
         shard_options = ShardOptions(
@@ -92,10 +97,11 @@ def run_simulation(
         raise click.UsageError("give --servers, or --election for servers started elsewhere")
     options = SimulationOptions(
         server_count=server_count,
+        trustee_count=trustee_count,
         rows=read_trace(trace_path),
         questions=questions,
         output_directory=output_directory,
-        faults=read_faults(faults_path, server_count) if faults_path else (),
+        faults=read_faults(faults_path, server_count, trustee_count) if faults_path else (),
         close_s=close_s,
         grace_s=grace_s,
         roll_size=roll_size,

@@ -9,7 +9,7 @@ import click
 from click.core import ParameterSource
 
 from ruvera.cli.path_types import EXISTING_FILE
-from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE
+from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MAX_TRUSTEE_COUNT
 from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.simulator.checker import PROMISES, Violation
 from ruvera.simulator.questions import read_questions
@@ -19,6 +19,7 @@ from ruvera.simulator.workload import MAX_DURATION_S
 from ruvera.text.count_format import format_count
 
 MAX_LOCAL_SERVER_COUNT = 400
+DEFAULT_TRUSTEE_COUNT = 0
 
 
 class FiniteRange(click.FloatRange):
@@ -68,6 +69,13 @@ option_count_option = click.option(
     default=MIN_OPTION_COUNT,
     callback=_reject_options_with_questions,
     help="Without --questions: number of options of the only question.",
+)
+trustees_option = click.option(
+    "--trustees",
+    "trustee_count",
+    type=click.IntRange(0, MAX_TRUSTEE_COUNT),
+    default=DEFAULT_TRUSTEE_COUNT,
+    help="Trustees, who count the ballots of members who find no cluster.",
 )
 grace_option = partial(
     click.option,

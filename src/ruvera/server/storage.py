@@ -1,8 +1,8 @@
 """The Storage interface on SQLite, with group commit."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import closing
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
@@ -104,6 +104,16 @@ class BlockingStorage(Database):
         self.commit_count += 1
         if on_durable is not None:
             on_durable()
+
+
+@contextmanager
+def open_storage(data_directory: Path, manifest: Manifest) -> Iterator[GroupCommitStorage]:
+    """Yield the storage in `data_directory`. Enter this context within the event loop."""
+    with (
+        closing(Database(data_directory, manifest.digest)) as database,
+        closing(GroupCommitStorage(database)) as storage,
+    ):
+        yield storage
 
 
 def initialize_data_directory(

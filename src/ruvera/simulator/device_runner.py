@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from ruvera.client.failover import cancel_tasks
 from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
+from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.crypto.group import Point
 from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.election.manifest import Manifest
@@ -47,6 +47,11 @@ async def run_device(
     store = MemoryStateStore()
     deposit_s: float | None = None
 
+    def record_deposit(progress: CastProgress) -> None:
+        nonlocal deposit_s
+        if deposit_s is None and progress.deposit_proof is not None:
+            deposit_s = round(time.time() - start_s, 4)
+
     def create_client() -> VoterClient:
         return VoterClient(
             manifest,
@@ -56,6 +61,7 @@ async def run_device(
             region=row.region % len(manifest.region_names),
             connector=link.connect,
             device_class=DEVICE_CLASSES[row.behavior],
+            on_progress=record_deposit,
         )
 
     client = create_client()

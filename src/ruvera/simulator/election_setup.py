@@ -1,6 +1,6 @@
 """Test elections, in which anyone who knows the seed can derive every voting code.
 
-A prepared directory holds what is expensive or random: the roll, the server keys and a manifest
+A prepared directory holds what is expensive or random: the roll, the keys and a manifest
 template. Stamping it with opening and closing times is cheap and deterministic.
 """
 
@@ -23,6 +23,7 @@ from ruvera.election.manifest import (
     MANIFEST_FILE,
     Manifest,
     ServerInfo,
+    TrusteeInfo,
     encode_manifest,
     load_manifest,
 )
@@ -30,6 +31,7 @@ from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE, Roll, derive_public_keys
 from ruvera.errors import InputError
 from ruvera.simulator.workload import REGION_COUNT
+from ruvera.trustee.keys import create_trustee_keys
 
 _TEMPLATE_FILE = "manifest-template.json"
 _REGION_NAMES = ("north", "east", "south", "west")
@@ -63,13 +65,19 @@ def get_key_directory(prepared_directory: Path, server_index: int) -> Path:
     return prepared_directory / "keys" / str(server_index)
 
 
+def get_trustee_key_directory(prepared_directory: Path, trustee_index: int) -> Path:
+    """Return the key directory of one trustee."""
+    return prepared_directory / "trustee-keys" / str(trustee_index)
+
+
 def prepare_election(
     prepared_directory: Path,
     addresses: Sequence[ServerAddress],
     roll: Roll,
     questions: Sequence[Question],
+    trustee_count: int,
 ) -> None:
-    """Write the roll, fresh server keys and the manifest template to an empty directory."""
+    """Write the roll, fresh keys and the manifest template to an empty directory."""
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
             election_id=roll.election_id,
@@ -80,6 +88,7 @@ def prepare_election(
             roll_root=roll.root,
             region_names=_REGION_NAMES[: 1 + max((item.region for item in addresses), default=0)],
             servers=tuple(_create_server(directory, *item) for item in enumerate(addresses)),
+            trustees=tuple(_create_trustee(directory, index) for index in range(trustee_count)),
         )
         (directory / _TEMPLATE_FILE).write_bytes(encode_manifest(template))
         roll.write(directory / ROLL_FILE)
@@ -113,6 +122,11 @@ def stamp_election(
         key_directory = get_key_directory(prepared_directory, server_index)
         get_opening_path(key_directory, manifest).unlink(missing_ok=True)
     return manifest
+
+
+def _create_trustee(directory: Path, trustee_index: int) -> TrusteeInfo:
+    key_directory = get_trustee_key_directory(directory, trustee_index)
+    return create_trustee_keys(f"trustee-{trustee_index}", key_directory, SystemRandom())
 
 
 def _create_server(directory: Path, server_index: int, address: ServerAddress) -> ServerInfo:

@@ -21,7 +21,10 @@ _LEADER_CANDIDATE_COUNT = 5
 
 
 class FaultInjector:
-    """Applies faults at their times. Faults may overlap; each lasts for its whole duration."""
+    """Applies faults at their times. Faults may overlap; each lasts for its whole duration.
+
+    A target's index is that in `cluster.processes`, where the trustees follow the servers.
+    """
 
     def __init__(
         self, cluster: LocalCluster, monitor: Monitor, rng: Random, report: Callable[[str], None]
@@ -32,8 +35,8 @@ class FaultInjector:
         self._rng = rng
         self._report = report
         self._indexes = range(len(cluster.servers))
-        self._active_actions = [Counter[Action]() for _ in self._indexes]
-        self._locks = [asyncio.Lock() for _ in self._indexes]
+        self._active_actions = [Counter[Action]() for _ in cluster.processes]
+        self._locks = [asyncio.Lock() for _ in cluster.processes]
         self._restart_probes: dict[int, asyncio.Task[None]] = {}
 
     async def inject_all(self, faults: Sequence[Fault]) -> None:
@@ -57,21 +60,26 @@ class FaultInjector:
         if fault.target == "leader":
             targets = [await self._find_leader()]
         start_s = self._monitor.get_elapsed_s()
-        self._report(f"{fault.action} of servers {targets} for {fault.duration_s:g} s")
+        kind, number = fault.parse_target()
+        servers, trustees = ([], (number,)) if kind == "trustee" else (targets, ())
+        description = f"trustee {number}" if trustees else f"servers {servers}"
+        self._report(f"{fault.action} of {description} for {fault.duration_s:g} s")
         await asyncio.gather(
             *(self._begin_action(index, fault.action, snapshots) for index in targets)
         )
         await self._sleep_until(start_s + fault.duration_s)
         await asyncio.gather(*(self._end_action(index, fault.action) for index in targets))
-        self._report(f"end of the {fault.action} of servers {targets}")
+        self._report(f"end of the {fault.action} of {description}")
         self.injected_faults.append(
-            InjectedFault(fault.action, targets, start_s, self._monitor.get_elapsed_s())
+            InjectedFault(fault.action, servers, start_s, self._monitor.get_elapsed_s(), trustees)
         )
 
     def _select_candidates(self, fault: Fault) -> list[int]:
         match fault.parse_target():
-            case ("server", server_index):
-                return [server_index]
+            case ("server", index):
+                return [index]
+            case ("trustee", index):
+                return [len(self._cluster.servers) + index]
             case ("region", region):
                 return list(self._indexes[region::REGION_COUNT])
             case ("random", count):
@@ -91,40 +99,41 @@ class FaultInjector:
                 return candidates[0]
             await asyncio.sleep(0.1)
 
-    async def _take_snapshot(self, server_index: int, snapshots: Path) -> None:
-        data_directory = self._cluster.servers[server_index].data_directory
-        async with self._locks[server_index]:
-            await asyncio.to_thread(_copy_database, data_directory, snapshots / str(server_index))
+    async def _take_snapshot(self, index: int, snapshots: Path) -> None:
+        data_directory = self._cluster.processes[index].data_directory
+        async with self._locks[index]:
+            await asyncio.to_thread(_copy_database, data_directory, snapshots / str(index))
 
-    async def _begin_action(self, server_index: int, action: Action, snapshots: Path) -> None:
-        server = self._cluster.servers[server_index]
-        async with self._locks[server_index]:
-            self._update_actions(server_index, action, +1)
+    async def _begin_action(self, index: int, action: Action, snapshots: Path) -> None:
+        process = self._cluster.processes[index]
+        async with self._locks[index]:
+            self._update_actions(index, action, +1)
             if action in _STOPPING_ACTIONS:
-                await server.kill()
+                await process.kill()
             if action in ("wipe", "rollback"):
-                shutil.rmtree(server.data_directory)
-                server.data_directory.mkdir()
+                shutil.rmtree(process.data_directory)
+                process.data_directory.mkdir()
             if action == "rollback":
-                (snapshots / str(server_index)).replace(server.data_directory)
+                (snapshots / str(index)).replace(process.data_directory)
 
-    async def _end_action(self, server_index: int, action: Action) -> None:
-        async with self._locks[server_index]:
-            self._update_actions(server_index, action, -1)
-            active = self._active_actions[server_index]
+    async def _end_action(self, index: int, action: Action) -> None:
+        async with self._locks[index]:
+            self._update_actions(index, action, -1)
+            active = self._active_actions[index]
             if action not in _STOPPING_ACTIONS or any(active[item] for item in _STOPPING_ACTIONS):
                 return
-            if previous_probe := self._restart_probes.get(server_index):
+            if previous_probe := self._restart_probes.get(index):
                 previous_probe.cancel()
-            probe = asyncio.create_task(self._monitor.probe_restart(server_index))
-            self._restart_probes[server_index] = probe
-            await self._cluster.servers[server_index].start()
+            if index in self._indexes:
+                probe = asyncio.create_task(self._monitor.probe_restart(index))
+                self._restart_probes[index] = probe
+            await self._cluster.processes[index].start()
 
-    def _update_actions(self, server_index: int, action: Action, increment: int) -> None:
-        active, server = self._active_actions[server_index], self._cluster.servers[server_index]
+    def _update_actions(self, index: int, action: Action, increment: int) -> None:
+        active, process = self._active_actions[index], self._cluster.processes[index]
         active[action] += increment
-        server.set_partitioned(active["partition"] > 0)
-        server.set_paused(active["pause"] > 0)
+        process.set_partitioned(active["partition"] > 0)
+        process.set_paused(active["pause"] > 0)
 
     async def _sleep_until(self, elapsed_s: float) -> None:
         await asyncio.sleep(elapsed_s - self._monitor.get_elapsed_s())

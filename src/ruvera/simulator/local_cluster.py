@@ -1,4 +1,4 @@
-"""A test election whose servers are processes on this machine."""
+"""A test election whose servers and trustees are processes on this machine."""
 
 import asyncio
 import shutil
@@ -18,6 +18,7 @@ from ruvera.simulator.election_setup import (
     derive_credential,
     derive_roll,
     get_key_directory,
+    get_trustee_key_directory,
     prepare_election,
     stamp_election,
 )
@@ -34,9 +35,9 @@ _CRASH_CHECK_INTERVAL_S = 0.2
 
 
 class LocalCluster:
-    """Keys, roll and server processes in `directory`. Server i is in region i mod 4.
+    """Keys, roll and processes in `directory`. Server i is in region i mod 4.
 
-    Use it with `async with`, which kills the servers on exit:
+    Use it with `async with`, which kills the processes on exit:
 
         async with LocalCluster(directory, server_count=5, roll_size=100) as cluster:
             await cluster.start(opens_at_s=time.time(), closes_at_s=time.time() + 600)
@@ -55,6 +56,7 @@ class LocalCluster:
         seed: int = 0,
         log_directory: Path | None = None,
         questions: Sequence[Question] = (),
+        trustee_count: int = 0,
     ) -> None:
         self.directory = directory
         self.election_directory = directory / "election"
@@ -74,6 +76,17 @@ class LocalCluster:
             )
             for index in range(server_count)
         ]
+        self.trustees = [
+            ServerProcess(
+                "ruvera.simulator.trustee_main",
+                self.election_directory,
+                get_trustee_key_directory(self._prepared_directory, index),
+                directory / "data" / f"trustee-{index}",
+                self._log_directory / f"trustee-{index}.log",
+            )
+            for index in range(trustee_count)
+        ]
+        self.processes = [*self.servers, *self.trustees]
 
     async def __aenter__(self) -> Self:
         raise_descriptor_limit()
@@ -87,14 +100,16 @@ class LocalCluster:
                 for index in range(len(self.servers))
             ]
             roll = derive_roll(self._seed, self._roll_size)
-            prepare_election(self._prepared_directory, addresses, roll, self._questions)
+            prepare_election(
+                self._prepared_directory, addresses, roll, self._questions, len(self.trustees)
+            )
             self._log_directory.mkdir(parents=True, exist_ok=True)
             self._port_reservations = stack.pop_all()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         with self._port_reservations:
-            await self._kill_servers()
+            await self._kill_processes()
 
     def get_credential(self, voter_index: int) -> Credential:
         """Return the test credential of `voter_index`."""
@@ -103,18 +118,20 @@ class LocalCluster:
     async def start(
         self, opens_at_s: float, closes_at_s: float, grace_s: float = SHORT_GRACE_S
     ) -> None:
-        """Write `manifest` with these Unix times, then initialize and start every server."""
+        """Write `manifest` with these Unix times, then initialize and start every process."""
         self.manifest = stamp_election(
             self._prepared_directory, self.election_directory, opens_at_s, closes_at_s, grace_s
         )
         for server in self.servers:
             initialize_data_directory(server.data_directory, self.manifest)
-        for server in self.servers:
-            await server.start()
+        for trustee in self.trustees:
+            trustee.data_directory.mkdir()
+        for process in self.processes:
+            await process.start()
 
     async def discard_election(self) -> None:
-        """Kill the servers and delete their data, so that `start` can be called again."""
-        await self._kill_servers()
+        """Kill the processes and delete their data, so that `start` can be called again."""
+        await self._kill_processes()
         shutil.rmtree(self.election_directory)
         shutil.rmtree(self.directory / "data")
 
@@ -125,12 +142,12 @@ class LocalCluster:
             return await run_with_background(opening, self.watch_for_crashes())
 
     async def watch_for_crashes(self) -> None:
-        """Run until cancelled, or raise RuveraError when a server exits by itself."""
+        """Run until cancelled, or raise RuveraError when a process exits by itself."""
         while True:
-            for server in self.servers:
-                if description := server.describe_crash():
+            for process in self.processes:
+                if description := process.describe_crash():
                     raise RuveraError(description)
             await asyncio.sleep(_CRASH_CHECK_INTERVAL_S)
 
-    async def _kill_servers(self) -> None:
-        await asyncio.gather(*(server.kill() for server in self.servers))
+    async def _kill_processes(self) -> None:
+        await asyncio.gather(*(process.kill() for process in self.processes))

@@ -27,9 +27,9 @@ _MIN_STARTUP_S = 4.0
 _MAX_SLOWDOWN = 3.0
 
 
-def estimate_startup_s(server_count: int, worker_count: int, core_count: int) -> float:
+def estimate_startup_s(server_count: int, client_count: int, core_count: int) -> float:
     """Return the time that starting all processes and generating the key should take."""
-    cpu_s = (server_count + worker_count) * _PROCESS_START_CPU_S
+    cpu_s = (server_count + client_count) * _PROCESS_START_CPU_S
     cpu_s += server_count**2 * _SERVER_PAIR_CPU_S
     return (_MIN_STARTUP_S + cpu_s / core_count) * _estimate_slowdown() + server_count / 20
 

@@ -1,4 +1,4 @@
-"""Control of one server process of a local cluster."""
+"""Control of one server or trustee process of a local cluster."""
 
 import asyncio
 import signal
@@ -13,7 +13,7 @@ _LOG_EXCERPT_LENGTH = 1500
 
 
 class ServerProcess:
-    """One server across its restarts. A pause or partition persists through a restart."""
+    """One process across its restarts. A pause or partition persists through a restart."""
 
     def __init__(
         self,
@@ -54,7 +54,7 @@ class ServerProcess:
             signal_child(self._process, signal.SIGSTOP if is_paused else signal.SIGCONT)
 
     def set_partitioned(self, is_partitioned: bool) -> None:
-        """Drop or restore all traffic with other servers. Devices can still connect."""
+        """Drop or restore its traffic with servers. Devices can still connect."""
         self._is_partitioned = is_partitioned
         if self._process is not None:
             send_command(self._process, PARTITION_COMMAND if is_partitioned else HEAL_COMMAND)
@@ -64,4 +64,5 @@ class ServerProcess:
         if self._process is None or self._process.returncode is None:
             return None
         excerpt = self.log_path.read_text(errors="replace")[-_LOG_EXCERPT_LENGTH:]
-        return f"a server exited with code {self._process.returncode}; {self.log_path}:\n{excerpt}"
+        code = self._process.returncode
+        return f"{self.log_path.stem} exited with code {code}; {self.log_path}:\n{excerpt}"

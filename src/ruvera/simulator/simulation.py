@@ -20,7 +20,7 @@ from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.checker import Violation, check_history, index_ballots
 from ruvera.simulator.faults import FaultInjector
-from ruvera.simulator.history import ServerResult
+from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.observation import Observation, observe_election
@@ -57,6 +57,7 @@ class SimulationOptions:
     grace_s: float | None = None
     roll_size: int | None = None
     worker_count: int | None = None
+    trustee_count: int = 0
     seed: int = 0
 
 
@@ -67,6 +68,8 @@ class SimulationResult:
     manifest: Manifest
     results: list[ServerResult]
     summary: Summary
+    histories: list[DeviceHistory]
+    subtotals: list[StoredSubtotal]
 
 
 class Simulation:
@@ -116,6 +119,7 @@ class Simulation:
                 seed=options.seed,
                 questions=self._questions,
                 log_directory=output_directory / "logs",
+                trustee_count=options.trustee_count,
             )
             async with (
                 cluster,
@@ -130,11 +134,13 @@ class Simulation:
     async def _start_processes(self, cluster: LocalCluster) -> AsyncIterator[WorkerPool]:
         """Start servers and workers. If they miss the opening time, repeat with a later one."""
         server_count, worker_count = self._options.server_count, self._worker_count
-        startup_s = estimate_startup_s(server_count, worker_count, get_core_count()) + self._lead_s
+        client_count = worker_count + len(cluster.trustees)
+        startup_s = estimate_startup_s(server_count, client_count, get_core_count()) + self._lead_s
         for _ in range(_MAX_STARTUP_ATTEMPTS):
             self._print_line(
-                f"Starting {server_count} servers. Voting opens in {startup_s:.0f} s "
-                f"and lasts {self._close_s:g} s, with a grace of {self._grace_s:g} s."
+                f"Starting {server_count} servers and {len(cluster.trustees)} trustees. Voting "
+                f"opens in {startup_s:.0f} s and lasts {self._close_s:g} s, "
+                f"with a grace of {self._grace_s:g} s."
             )
             launch_s = time.time()
             opens_at_s = round(launch_s + startup_s, 3)
@@ -207,7 +213,9 @@ class Simulation:
             injector.injected_faults,
             cluster.manifest.quorum,
         )
-        return SimulationResult(cluster.manifest, results, summary)
+        return SimulationResult(
+            cluster.manifest, results, summary, histories, observation.subtotals
+        )
 
 
 def _infer_question(rows: Mapping[int, TraceRow]) -> Question:

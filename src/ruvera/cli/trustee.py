@@ -1,0 +1,93 @@
+"""The `ruvera trustee` commands. See docs/trustee-guide.md."""
+
+from pathlib import Path
+from random import SystemRandom
+
+import click
+
+from ruvera.admin.key_erasure import erase_file
+from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
+from ruvera.cli.election_format import select_proof_format
+from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
+from ruvera.election.identity import PUBLIC_KEYS_FILE
+from ruvera.election.manifest import Manifest, validate_server_name
+from ruvera.election.roll import open_verified_roll
+from ruvera.server.storage import open_storage
+from ruvera.trustee.keys import (
+    SECRET_KEYS_FILE,
+    compute_trustee_fingerprint,
+    create_trustee_keys,
+    find_trustee_index,
+    load_trustee_keys,
+)
+from ruvera.trustee.process import run_service
+from ruvera.trustee.status import describe_trustee_status
+from ruvera.trustee.trustee import Trustee
+
+_keys_option = click.option(
+    "--keys", "key_directory", required=True, type=EXISTING_DIRECTORY, help="Your key directory."
+)
+
+
+@click.group("trustee")
+def trustee_group() -> None:
+    """Help to count the ballots of members who have left."""
+
+
+@trustee_group.command("generate-keys")
+@click.option("--name", required=True, help="Your name in the officer's inventory.")
+@click.option(
+    "--keys", "key_directory", required=True, type=DIRECTORY, help="A new directory for the keys."
+)
+def generate_keys(name: str, key_directory: Path) -> None:
+    """Generate a trustee's keys for one election."""
+    validate_server_name(name)
+    info = create_trustee_keys(name, key_directory, SystemRandom())
+    click.echo(f"Key fingerprint: {compute_trustee_fingerprint(info)}")
+    click.echo(f"Send {key_directory / PUBLIC_KEYS_FILE} to the officer as {name}.json.")
+    click.echo(f"Keep {key_directory / SECRET_KEYS_FILE} secret, and back it up.")
+
+
+@trustee_group.command("run")
+@manifest_option
+@_keys_option
+@click.option(
+    "--data",
+    "data_directory",
+    required=True,
+    type=DIRECTORY,
+    help="Directory for the trustee's records. It is created if it is missing.",
+)
+def run_trustee(manifest: Manifest, key_directory: Path, data_directory: Path) -> None:
+    """Check deposits and release their sums, and mirror the ledger. It needs no open port.
+
+    Run it until it reports completion. It may be stopped and started again at any time.
+    """
+    keys = load_trustee_keys(key_directory)
+    name = manifest.trustees[find_trustee_index(manifest, keys)].name
+    roll = open_verified_roll(manifest, get_election_directory())
+    click.echo(f"Trustee {name} of the election with the fingerprint {manifest.digest.hex()}")
+    run_service(
+        manifest,
+        open_storage(data_directory, manifest),
+        lambda storage, network: Trustee(manifest, roll, keys, storage, network, SystemRandom()),
+        data_directory,
+        lambda status: print_line(describe_trustee_status(status, manifest)),
+    )
+
+
+@trustee_group.command("erase-keys")
+@_keys_option
+@click.option("--proof", "proof_path", type=EXISTING_FILE, help="A file from `keys prove-result`.")
+@click.option("--cancelled", is_flag=True, help="Erase without a result, after a confirmation.")
+def erase_keys(key_directory: Path, proof_path: Path | None, cancelled: bool) -> None:
+    """Erase a trustee's secret keys after the result."""
+    if proof_path is not None:
+        manifest = select_proof_format(proof_path).verify_result_proof(proof_path)
+        find_trustee_index(manifest, load_trustee_keys(key_directory))
+    elif cancelled:
+        click.confirm("Without these keys, deposited ballots may go uncounted. Erase?", abort=True)
+    else:
+        raise click.UsageError("pass --proof or, for a cancelled election, --cancelled")
+    erase_file(key_directory / SECRET_KEYS_FILE)
+    click.echo(f"Erased {key_directory / SECRET_KEYS_FILE}. Destroy every backup of it.")

@@ -1,0 +1,50 @@
+"""What a trustee has done and what is waiting, as a status file and as a line of text."""
+
+from msgspec import Struct
+
+from ruvera.election.manifest import Manifest
+from ruvera.text.count_format import format_count
+from ruvera.trustee.mirror import MirrorStatus
+
+
+class TrusteeStatus(Struct, frozen=True):
+    """See docs/trustee-guide.md. `awaited_trustees` have names, and may include this trustee."""
+
+    pending_deposit_count: int
+    checked_deposit_count: int
+    open_set_count: int
+    confirmed_set_count: int
+    refused_set_count: int
+    awaited_trustees: tuple[str, ...]
+    has_grace_ended: bool
+    is_complete: bool
+    mirror: MirrorStatus
+
+
+def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
+    """Return one line for the person who runs the trustee."""
+    mirror = status.mirror
+    ballots = format_count(mirror.ballot_count, "ballot")
+    if mirror.is_stopped:
+        return f"Stopped: {mirror.problem}."
+    if status.is_complete:
+        return f"Complete: the election is closed with {ballots}. You may stop this with Ctrl-C."
+    sentences = [
+        f"Checked {status.checked_deposit_count:,} of "
+        f"{format_count(status.pending_deposit_count, 'waiting deposit')}.",
+        f"Confirmed {format_count(status.confirmed_set_count, 'set')}; "
+        f"{status.open_set_count:,} open.",
+        f"Counted: {ballots}.",
+    ]
+    if status.refused_set_count:
+        sets = format_count(status.refused_set_count, "open set")
+        sentences.append(f"Refused {sets}; tell the officer.")
+    if status.awaited_trustees:
+        sentences.append(f"Waiting for trustees: {', '.join(status.awaited_trustees)}.")
+    if mirror.problem:
+        sentences.append(
+            f"Not following the ledger ({mirror.reachable_server_count} of "
+            f"{manifest.server_count} servers are reachable): {mirror.problem}."
+        )
+    period = "Voting has ended" if status.has_grace_ended else "Voting has not ended"
+    return " ".join([*sentences, f"{period}; keep this running."])
