@@ -10,6 +10,7 @@ from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.manifest import Manifest
 from ruvera.server.storage import open_storage
 from ruvera.text.count_format import format_count
+from ruvera.trustee.http_network import open_http_network
 from ruvera.trustee.mirror import Mirror, MirrorStatus
 from ruvera.trustee.process import run_service
 
@@ -29,8 +30,8 @@ def run_mirror(manifest: Manifest, data_directory: Path) -> None:
     Run it away from the servers, until the record is exported. It needs no key and no open port.
     """
     run_service(
-        manifest,
         open_storage(data_directory, manifest),
+        open_http_network(manifest, tokens={}),
         lambda storage, network: Mirror(manifest, storage, network, SystemRandom()),
         data_directory,
         lambda status: print_line(_describe_status(status, manifest)),

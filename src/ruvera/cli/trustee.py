@@ -11,7 +11,6 @@ from ruvera.cli.election_format import select_proof_format
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.identity import PUBLIC_KEYS_FILE
 from ruvera.election.manifest import Manifest, validate_server_name
-from ruvera.election.roll import open_verified_roll
 from ruvera.server.storage import open_storage
 from ruvera.trustee.keys import (
     SECRET_KEYS_FILE,
@@ -20,9 +19,7 @@ from ruvera.trustee.keys import (
     find_trustee_index,
     load_trustee_keys,
 )
-from ruvera.trustee.process import run_service
-from ruvera.trustee.status import describe_trustee_status
-from ruvera.trustee.trustee import Trustee
+from ruvera.trustee.process import run_trustee_process
 
 _keys_option = click.option(
     "--keys", "key_directory", required=True, type=EXISTING_DIRECTORY, help="Your key directory."
@@ -63,16 +60,9 @@ def run_trustee(manifest: Manifest, key_directory: Path, data_directory: Path) -
 
     Run it until it reports completion. It may be stopped and started again at any time.
     """
-    keys = load_trustee_keys(key_directory)
-    name = manifest.trustees[find_trustee_index(manifest, keys)].name
-    roll = open_verified_roll(manifest, get_election_directory())
-    click.echo(f"Trustee {name} of the election with the fingerprint {manifest.digest.hex()}")
-    run_service(
-        manifest,
-        open_storage(data_directory, manifest),
-        lambda storage, network: Trustee(manifest, roll, keys, storage, network, SystemRandom()),
-        data_directory,
-        lambda status: print_line(describe_trustee_status(status, manifest)),
+    storage = open_storage(data_directory, manifest)
+    run_trustee_process(
+        manifest, get_election_directory(), key_directory, data_directory, storage, print_line
     )
 
 

@@ -24,6 +24,7 @@ from ruvera.election.manifest import (
     Manifest,
     ServerInfo,
     TrusteeInfo,
+    compute_min_trustee_threshold,
     encode_manifest,
     load_manifest,
 )
@@ -89,6 +90,7 @@ def prepare_election(
             region_names=_REGION_NAMES[: 1 + max((item.region for item in addresses), default=0)],
             servers=tuple(_create_server(directory, *item) for item in enumerate(addresses)),
             trustees=tuple(_create_trustee(directory, index) for index in range(trustee_count)),
+            trustee_threshold=trustee_count and compute_min_trustee_threshold(trustee_count),
         )
         (directory / _TEMPLATE_FILE).write_bytes(encode_manifest(template))
         roll.write(directory / ROLL_FILE)

@@ -179,7 +179,7 @@ class Monitor:
         async def fetch_pages() -> list[StoredSubtotal]:
             async with ApiClient(self._manifest, server_index=index) as client:
                 return [
-                    StoredSubtotal(item.cluster_id, item.voter_indexes, item.commitments)
+                    StoredSubtotal(item.cluster_id, item.voter_indexes, item.commitments, item.kind)
                     async for item in client.iterate_subtotals()
                 ]
 

@@ -12,6 +12,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import IO
 
+PARTITION_COMMAND = "partition"
+HEAL_COMMAND = "heal"
 _PR_SET_PDEATHSIG = 1
 
 
@@ -67,6 +69,13 @@ def exit_with_parent(on_command: Callable[[str], None]) -> None:
         os._exit(1)
 
     threading.Thread(target=read_commands, daemon=True).start()
+
+
+def watch_partition_commands(partitioned: threading.Event) -> None:
+    """Call `exit_with_parent`, and keep `partitioned` set while the parent demands a partition."""
+    exit_with_parent(
+        lambda command: partitioned.set() if command == PARTITION_COMMAND else partitioned.clear()
+    )
 
 
 def reserve_port(host: str) -> socket.socket:

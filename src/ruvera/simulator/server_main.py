@@ -7,8 +7,7 @@ from pathlib import Path
 from ruvera.errors import RuveraError
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.process import ServerOptions, run_server
-from ruvera.simulator.processes import exit_with_parent
-from ruvera.simulator.server_process import PARTITION_COMMAND
+from ruvera.simulator.processes import watch_partition_commands
 
 _partitioned = threading.Event()
 
@@ -25,16 +24,9 @@ class PartitionableTransport(PeerTransport):
             super().deliver(sender_index, payload)
 
 
-def _handle_command(command: str) -> None:
-    if command == PARTITION_COMMAND:
-        _partitioned.set()
-    else:
-        _partitioned.clear()
-
-
 def main() -> None:
     """Run a server. The arguments are its election, key and data directories and its host."""
-    exit_with_parent(_handle_command)
+    watch_partition_commands(_partitioned)
     election_directory, key_directory, data_directory = map(Path, sys.argv[1:4])
     options = ServerOptions(election_directory, key_directory, data_directory, sys.argv[4])
     try:

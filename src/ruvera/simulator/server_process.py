@@ -4,11 +4,16 @@ import asyncio
 import signal
 from pathlib import Path
 
-from ruvera.simulator.processes import kill_child, send_command, signal_child, start_child
+from ruvera.simulator.processes import (
+    HEAL_COMMAND,
+    PARTITION_COMMAND,
+    kill_child,
+    send_command,
+    signal_child,
+    start_child,
+)
 
 LOOPBACK_HOST = "127.0.0.1"
-PARTITION_COMMAND = "partition"
-HEAL_COMMAND = "heal"
 _LOG_EXCERPT_LENGTH = 1500
 
 

@@ -1,6 +1,6 @@
-"""A mirror's outbound HTTPS connections."""
+"""A mirror's or a trustee's outbound HTTPS connections."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 from io import BytesIO
@@ -9,7 +9,9 @@ from typing import TypeVar
 import aiohttp
 
 from ruvera.api import mirror_messages as messages
+from ruvera.api import trustee_messages
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
+from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
 from ruvera.client.api import ApiClient
 from ruvera.client.rollback import report_checkpoint
 from ruvera.client.tls import build_url, get_pinned_context
@@ -17,23 +19,34 @@ from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError
+from ruvera.protocol.frames import PublicDeposit
 from ruvera.serialization import Decoder, encode
 
 T = TypeVar("T")
 
 TRANSFER_TIMEOUT_S = 60.0
+DEPOSIT_TIMEOUT_S = 15.0
 # A connection from before a server's restart must fail well within that server's wait for mirrors.
 DEMAND_TIMEOUT_S = 4.0
 
 _SLICE_DECODER = Decoder[LedgerSlice](LedgerSlice, "ledger slice")
 _EVIDENCE_DECODER = Decoder[tuple[ClusterEvidence, ...]](messages.EvidenceBatch, "evidence")
 _DEMAND_DECODER = Decoder[MirrorDemand](MirrorDemand, "demand")
+_SHARE_DECODER = Decoder[tuple[TrusteeShare, ...]](trustee_messages.ShareBatch, "shares")
+_REPLY_DECODER = Decoder[SubmissionReply](SubmissionReply, "submission reply")
+_DIGEST_DECODER = Decoder[tuple[bytes, ...]](trustee_messages.DepositDigests, "deposit digests")
 
 
 class HttpNetwork:
-    """Implements MirrorNetwork. Only the certificates that the manifest pins are accepted."""
+    """Implements TrusteeNetwork. Only the certificates that the manifest pins are accepted.
 
-    def __init__(self, session: aiohttp.ClientSession, api: ApiClient) -> None:
+    `tokens` are a trustee's, by server name. A mirror has none.
+    """
+
+    def __init__(
+        self, session: aiohttp.ClientSession, api: ApiClient, tokens: Mapping[str, str]
+    ) -> None:
+        self._headers = {name: {trustee_messages.TOKEN_HEADER: tokens[name]} for name in tokens}
         self._session = session
         self._api = api
 
@@ -59,6 +72,22 @@ class HttpNetwork:
         except RuveraError as error:
             raise ConnectionError(str(error)) from error
 
+    async def fetch_shares(
+        self, server: ServerInfo, digests: Sequence[bytes]
+    ) -> Sequence[TrusteeShare]:
+        path = trustee_messages.SHARES_PATH
+        return await self._request(server, path, _SHARE_DECODER, encode(digests), DEPOSIT_TIMEOUT_S)
+
+    async def submit_entry(self, server: ServerInfo, payload: bytes) -> SubmissionReply:
+        path = trustee_messages.ENTRIES_PATH
+        return await self._request(server, path, _REPLY_DECODER, payload, DEPOSIT_TIMEOUT_S)
+
+    async def exchange_public_deposits(
+        self, server: ServerInfo, publics: Sequence[PublicDeposit]
+    ) -> Sequence[bytes]:
+        path, body = trustee_messages.PUBLIC_DEPOSITS_PATH, encode(publics)
+        return await self._request(server, path, _DIGEST_DECODER, body, DEPOSIT_TIMEOUT_S)
+
     async def _request(
         self,
         server: ServerInfo,
@@ -72,7 +101,8 @@ class HttpNetwork:
                 "GET" if body is None else "POST",
                 build_url(server, path),
                 data=None if body is None else BytesIO(body),
-                expect100=body is not None,
+                headers=self._headers.get(server.name),
+                expect100=path == messages.UPLOAD_PATH,
                 ssl=get_pinned_context(server.certificate),
                 allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
@@ -89,7 +119,9 @@ class HttpNetwork:
 
 
 @asynccontextmanager
-async def open_http_network(manifest: Manifest) -> AsyncIterator[HttpNetwork]:
+async def open_http_network(
+    manifest: Manifest, tokens: Mapping[str, str], network_class: type[HttpNetwork] = HttpNetwork
+) -> AsyncIterator[HttpNetwork]:
     """Yield a network whose connections close with the context."""
     # Unreachable servers must not use up a shared limit.
     connector = aiohttp.TCPConnector(limit=0)
@@ -97,4 +129,4 @@ async def open_http_network(manifest: Manifest) -> AsyncIterator[HttpNetwork]:
         aiohttp.ClientSession(connector=connector, auto_decompress=False) as session,
         ApiClient(manifest) as api,
     ):
-        yield HttpNetwork(session, api)
+        yield network_class(session, api, tokens)

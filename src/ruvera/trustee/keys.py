@@ -1,14 +1,13 @@
 """A trustee's keys for one election, kept in a key directory outside its data directory."""
 
-from dataclasses import dataclass, field
 from pathlib import Path
 from random import Random
 
 import msgspec
 
-from ruvera.crypto.group import SCALAR_SIZE, generate_scalar, multiply_base
+from ruvera.crypto.group import SCALAR_SIZE
 from ruvera.crypto.hashing import hash_fields
-from ruvera.crypto.signing import SEED_SIZE, SigningKey
+from ruvera.crypto.signing import SigningKey
 from ruvera.election.files import (
     decode_versioned_json,
     encode_json_document,
@@ -18,24 +17,12 @@ from ruvera.election.files import (
 )
 from ruvera.election.identity import PUBLIC_KEYS_FILE
 from ruvera.election.manifest import Manifest, TrusteeInfo
+from ruvera.election.trustee_identity import TrusteeIdentity, generate_trustee_identity
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
 
 KEYS_VERSION = 1
 SECRET_KEYS_FILE = "trustee-secret-keys.json"
-
-
-@dataclass(frozen=True, slots=True)
-class TrusteeKeys:
-    """A trustee's secret keys. `exchange_key` is the secp256k1 scalar that decrypts its shares."""
-
-    signing_key: SigningKey
-    exchange_key: int = field(repr=False)
-
-    def build_info(self, name: str) -> TrusteeInfo:
-        """Return the manifest's description of the trustee `name` with these keys."""
-        exchange_key = multiply_base(self.exchange_key).encode()
-        return TrusteeInfo(name, self.signing_key.public_key, exchange_key)
 
 
 class _SecretKeysFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,8 +38,8 @@ class _PublicKeysFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def create_trustee_keys(name: str, key_directory: Path, rng: Random) -> TrusteeInfo:
     """Write fresh keys to `key_directory`, which must be missing or empty."""
-    keys = TrusteeKeys(SigningKey(rng.randbytes(SEED_SIZE)), generate_scalar(rng))
-    info = keys.build_info(name)
+    keys = generate_trustee_identity(rng)
+    info = keys.build_trustee_info(name)
     secret_file = _SecretKeysFile(
         KEYS_VERSION, keys.signing_key.seed, keys.exchange_key.to_bytes(SCALAR_SIZE)
     )
@@ -64,7 +51,7 @@ def create_trustee_keys(name: str, key_directory: Path, rng: Random) -> TrusteeI
     return info
 
 
-def load_trustee_keys(key_directory: Path) -> TrusteeKeys:
+def load_trustee_keys(key_directory: Path) -> TrusteeIdentity:
     """Read the secret keys that `create_trustee_keys` wrote to `key_directory`."""
     path = key_directory / SECRET_KEYS_FILE
     if not path.is_file():
@@ -74,7 +61,7 @@ def load_trustee_keys(key_directory: Path) -> TrusteeKeys:
     data = read_bounded_file(path, "key file")
     secret_file = decode_versioned_json(data, _SecretKeysFile, KEYS_VERSION, str(path))
     exchange_key = int.from_bytes(secret_file.exchange_key)
-    return TrusteeKeys(SigningKey(secret_file.signing_seed), exchange_key)
+    return TrusteeIdentity(SigningKey(secret_file.signing_seed), exchange_key)
 
 
 def load_trustee_info(name: str, path: Path) -> TrusteeInfo:
@@ -94,10 +81,10 @@ def load_trustee_info(name: str, path: Path) -> TrusteeInfo:
     return info
 
 
-def find_trustee_index(manifest: Manifest, keys: TrusteeKeys) -> int:
+def find_trustee_index(manifest: Manifest, keys: TrusteeIdentity) -> int:
     """Return the index of `keys` in `manifest.trustees`, or raise InputError."""
     for index, info in enumerate(manifest.trustees):
-        if info == keys.build_info(info.name):
+        if info == keys.build_trustee_info(info.name):
             return index
     raise InputError("the key directory does not belong to any trustee of this manifest")
 

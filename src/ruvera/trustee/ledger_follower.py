@@ -46,6 +46,8 @@ class LedgerFollower:
     ) -> None:
         # Why the last poll did not show the copy to be a prefix of a server's ledger.
         self.failure: str | None = "no server has answered yet"
+        # Whether the last slice ended before its server's commit.
+        self.is_catching_up = False
         self._copy = copy
         self._network = network
         self._on_commit = on_commit
@@ -69,7 +71,8 @@ class LedgerFollower:
                     await self._extend_copy(item)
                 elif await self._resolve_conflict(server, item):
                     return
-                if self.failure is None and item.end_index < item.commit.checkpoint.size:
+                self.is_catching_up = item.end_index < item.commit.checkpoint.size
+                if self.failure is None and self.is_catching_up:
                     continue
             except (UnreachableError, RuleViolationError) as error:
                 self.failure, next_poll_s = str(error), loop.time() + RETRY_DELAY_S

@@ -67,6 +67,16 @@ class Mirror:
         self._rng = rng
         self._listeners = listeners
 
+    @property
+    def is_current(self) -> bool:
+        """Whether the copy has the last commit of a server, and knows of no contradiction."""
+        return (
+            self.is_loaded
+            and self._follower.failure is None
+            and not self._follower.is_catching_up
+            and self.ledger.metadata.contradiction is None
+        )
+
     async def run_forever(self) -> None:
         """Follow and repair the servers until cancelled."""
         while True:

@@ -1,4 +1,4 @@
-"""What a mirror needs of the network, and the order in which it asks the servers."""
+"""What a mirror or a trustee needs of the network, and the order in which it asks the servers."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Container, Iterable, Sequence
@@ -7,11 +7,13 @@ from random import Random
 from typing import Protocol, TypeVar
 
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
+from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
 from ruvera.client.failover import run_hedged
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import VerificationError
+from ruvera.protocol.frames import PublicDeposit
 
 T = TypeVar("T")
 
@@ -40,6 +42,23 @@ class MirrorNetwork(Protocol):
 
     async def report_checkpoint(self, checkpoint: Checkpoint) -> CheckpointStatus:
         """Submit `checkpoint`, and return the status on which `f + 1` servers agree."""
+
+
+class TrusteeNetwork(MirrorNetwork, Protocol):
+    """The further requests of one trustee."""
+
+    async def fetch_shares(
+        self, server: ServerInfo, digests: Sequence[bytes]
+    ) -> Sequence[TrusteeShare]:
+        """Return one batch of those deposits with `digests` that `server` holds."""
+
+    async def submit_entry(self, server: ServerInfo, payload: bytes) -> SubmissionReply:
+        """Ask `server` to submit an encoded entry. Only the ledger shows a commit."""
+
+    async def exchange_public_deposits(
+        self, server: ServerInfo, publics: Sequence[PublicDeposit]
+    ) -> Sequence[bytes]:
+        """Send `publics`, and return the digests of the deposits that `server` lacks then."""
 
 
 class ServerRotation:

@@ -5,16 +5,22 @@ import logging
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, AsyncExitStack, suppress
+from contextlib import AbstractAsyncContextManager, AbstractContextManager, AsyncExitStack, suppress
 from pathlib import Path
+from random import SystemRandom
 from typing import Protocol, TypeVar
 
 import msgspec
 
+from ruvera.api.trustee_messages import create_token
 from ruvera.election.files import encode_json_document, replace_file
 from ruvera.election.manifest import Manifest
+from ruvera.election.roll import open_verified_roll
 from ruvera.runtime import Storage
 from ruvera.trustee.http_network import HttpNetwork, open_http_network
+from ruvera.trustee.keys import find_trustee_index, load_trustee_keys
+from ruvera.trustee.status import describe_trustee_status
+from ruvera.trustee.trustee import Trustee
 
 STATUS_FILE = "status.json"
 STATUS_INTERVAL_S = 1.0
@@ -38,8 +44,8 @@ class Service(Protocol[StatusT_co]):
 
 
 def run_service(
-    manifest: Manifest,
     storage_context: AbstractContextManager[Storage],
+    network_context: AbstractAsyncContextManager[HttpNetwork],
     create_service: Callable[[Storage, HttpNetwork], Service[StatusT_co]],
     data_directory: Path,
     print_status: Callable[[StatusT_co], None],
@@ -49,7 +55,7 @@ def run_service(
     async def run_until_signal() -> None:
         async with AsyncExitStack() as stack:
             storage = stack.enter_context(storage_context)
-            network = await stack.enter_async_context(open_http_network(manifest))
+            network = await stack.enter_async_context(network_context)
             group = await stack.enter_async_context(asyncio.TaskGroup())
             service = create_service(storage, network)
             tasks = [
@@ -72,6 +78,36 @@ def run_service(
         while isinstance(error, ExceptionGroup):
             error = error.exceptions[0]
         raise error from None
+
+
+def run_trustee_process(
+    manifest: Manifest,
+    election_directory: Path,
+    key_directory: Path,
+    data_directory: Path,
+    storage_context: AbstractContextManager[Storage],
+    print_line: Callable[[str], None],
+    network_class: type[HttpNetwork] = HttpNetwork,
+) -> None:
+    """Run the trustee of `key_directory`. `storage_context` opens `data_directory`."""
+    identity = load_trustee_keys(key_directory)
+    index = find_trustee_index(manifest, identity)
+    roll = open_verified_roll(manifest, election_directory)
+    tokens = {
+        server.name: create_token(manifest, server, index, identity.signing_key)
+        for server in manifest.servers
+    }
+    name = manifest.trustees[index].name
+    print_line(f"Trustee {name}. Manifest fingerprint: {manifest.digest.hex()}")
+    run_service(
+        storage_context,
+        open_http_network(manifest, tokens, network_class),
+        lambda storage, network: Trustee(
+            manifest, roll, identity, storage, network, SystemRandom()
+        ),
+        data_directory,
+        lambda status: print_line(describe_trustee_status(status, manifest)),
+    )
 
 
 async def _publish_status(

@@ -1,0 +1,153 @@
+"""Decides which checks, voids, confirmations and releases a trustee owes the ledger.
+
+Every decision follows from the ledger's state, the verified deposits and the confirmed sets. So a
+restart, a lost submission and a recovery need no handling of their own.
+"""
+
+from collections.abc import Callable, Iterator, Set
+
+from ruvera.election.amendments import VotingResumed
+from ruvera.election.deposit_entries import (
+    DepositVoided,
+    SetConfirmed,
+    SetReleased,
+    verify_trustee_entry,
+)
+from ruvera.election.entries import decode_entry
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.manifest import Manifest
+from ruvera.errors import VerificationError
+from ruvera.ledger.deposits import OpenSet
+from ruvera.ledger.pending_deposits import Check, RecordedDeposit
+from ruvera.protocol.deposit_shares import compute_release
+from ruvera.trustee.confirmed_sets import ConfirmedSet, ConfirmedSets, Eligibility
+from ruvera.trustee.context import TrusteeContext
+from ruvera.trustee.deposit_copy import DepositCopy
+from ruvera.trustee.ledger_copy import LedgerCopy
+
+
+class Decisions:
+    """Serves one branch of the ledger. The entries that it returns are unsigned."""
+
+    def __init__(
+        self, context: TrusteeContext, ledger: LedgerCopy, copy: DepositCopy, sets: ConfirmedSets
+    ) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._copy = copy
+        self._sets = sets
+        self._resumption_key: tuple[bytes, bool] | None = None
+        self._resumed_digests: set[bytes] = set()
+
+    def iterate_checks(self) -> Iterator[tuple[int, Check]]:
+        """Yield the number and the check of each pending deposit whose check the ledger lacks."""
+        pending, index = self._ledger.state.deposits.pending, self._context.index
+        for deposit in pending.iterate_deposits():
+            if pending.get_check(deposit.number, index) in (None, Check.UNUSABLE):
+                check = self._check_deposit(deposit)
+                if check is not None and pending.is_new_check(deposit.number, index, check):
+                    yield deposit.number, check
+
+    def iterate_voids(self) -> Iterator[DepositVoided]:
+        """Yield an entry for each pending deposit whose voter has signed an invalid share."""
+        for number, held in self._copy.held_deposits.items():
+            if held.void_proof is not None and (
+                deposit := self._ledger.state.deposits.pending.get_deposit(number)
+            ):
+                yield DepositVoided(deposit.voter_index, self._context.index, held.void_proof)
+
+    def is_set_refused(self, open_set: OpenSet) -> bool:
+        """Return whether the sum of `open_set` could reveal a ballot."""
+        if open_set.set_id in self._sets.recorded_ids:
+            return False
+        eligibilities = [self._get_eligibility(voter) for voter in open_set.voter_indexes]
+        exclusive_count = sum(
+            deposit.is_exclusive and eligibility is Eligibility.ANY
+            for deposit, eligibility in zip(open_set.members, eligibilities, strict=True)
+        )
+        has_duplicates = len(set(open_set.voter_indexes)) < len(open_set.members)
+        return has_duplicates or exclusive_count < MIN_SET_SIZE or Eligibility.NONE in eligibilities
+
+    def record_sets(self, on_durable: Callable[[], None]) -> None:
+        """Start to store the voters of each open set that this trustee can confirm."""
+        state = self._ledger.state
+        for set_id, open_set in state.deposits.open_sets.items():
+            if (
+                set_id not in self._sets.recorded_ids
+                and all(item.number in self._copy.held_deposits for item in open_set.members)
+                and not self.is_set_refused(open_set)
+            ):
+                digests = tuple(item.recovery_digest for item in state.recoveries)
+                self._sets.add_set(
+                    ConfirmedSet(set_id, digests, open_set.voter_indexes), on_durable
+                )
+
+    def iterate_set_entries(self) -> Iterator[SetConfirmed | SetReleased]:
+        """Yield the confirmations and releases that the ledger lacks."""
+        index = self._context.index
+        for set_id, open_set in self._ledger.state.deposits.open_sets.items():
+            if set_id not in self._sets.durable_ids:
+                continue
+            if all(item.trustee != index for item in open_set.confirmations):
+                yield SetConfirmed(index, set_id)
+            if all(item.trustee != index for item in open_set.releases) and (
+                partial_sum := self._compute_release(open_set)
+            ):
+                yield SetReleased(index, set_id, partial_sum)
+
+    def _check_deposit(self, deposit: RecordedDeposit) -> Check | None:
+        eligibility = self._get_eligibility(deposit.voter_index)
+        if eligibility is Eligibility.NONE:
+            # The officer may still resume.
+            return None if self._ledger.state.is_voting_paused else Check.UNUSABLE
+        held = self._copy.held_deposits.get(deposit.number)
+        if held is None or not held.is_complete:
+            return Check.UNUSABLE if self._copy.is_unobtainable(deposit.number) else None
+        if held.share is None:
+            return None
+        is_exclusive = deposit.is_exclusive and eligibility is Eligibility.ANY
+        return Check.EXCLUSIVE if is_exclusive else Check.FALLBACK
+
+    def _compute_release(self, open_set: OpenSet) -> bytes | None:
+        manifest = self._context.manifest
+        if not _is_set_certified(manifest, open_set):
+            return None
+        held_deposits = (self._copy.held_deposits.get(item.number) for item in open_set.members)
+        shares = [held.share for held in held_deposits if held and held.share is not None]
+        if len(shares) < len(open_set.members):
+            return None
+        return compute_release(manifest, self._context.index, shares)
+
+    def _get_eligibility(self, voter_index: int) -> Eligibility:
+        if not self._sets.has_voter(voter_index):
+            return Eligibility.ANY
+        return self._sets.get_eligibility(voter_index, self._read_resumed_digests())
+
+    def _read_resumed_digests(self) -> Set[bytes]:
+        """Return the recoveries that the officer has confirmed. Servers can also end a pause."""
+        state = self._ledger.state
+        if (key := (state.recovery_digest, state.is_voting_paused)) != self._resumption_key:
+            entries = (
+                decode_entry(self._ledger.log.read_records(index, index + 1)[0].payload)
+                for index in state.list_retained_indexes()
+            )
+            self._resumption_key = key
+            self._resumed_digests = {
+                entry.recovery_digest for entry in entries if isinstance(entry, VotingResumed)
+            }
+        return self._resumed_digests
+
+
+def _is_set_certified(manifest: Manifest, open_set: OpenSet) -> bool:
+    """Return whether the threshold of trustees signed. Only servers check that before a commit."""
+    signers = set()
+    for confirmation in open_set.confirmations:
+        try:
+            verify_trustee_entry(
+                manifest,
+                SetConfirmed(confirmation.trustee, open_set.set_id, confirmation.signature),
+            )
+        except VerificationError:
+            continue
+        signers.add(confirmation.trustee)
+    return len(signers) >= manifest.trustee_threshold
