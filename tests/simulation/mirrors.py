@@ -106,9 +106,12 @@ class SimulatedMirror:
         host.runtime = SimulatedRuntime(host)
         host.storage = SimulatedStorage(host.runtime, host.disk)
         rng = Random(self._world.rng.getrandbits(64))
-        self.mirror = Mirror(self._manifest, host.storage, self.network, rng, [self])
-        self._task = self._loop.create_task(self.mirror.run_forever())
+        self._task = self._loop.create_task(self._create_service(host.storage, rng).run_forever())
         self._task.add_done_callback(lambda task: task.cancelled() or task.result())
+
+    def _create_service(self, storage, rng):
+        self.mirror = Mirror(self._manifest, storage, self.network, rng, [self])
+        return self.mirror
 
     def crash(self):
         """Stop at once, and lose the unsynced writes."""

@@ -67,6 +67,8 @@ def assemble_manifest(
         requires_browser_certificates=inventory.requires_browser_certificates,
         region_names=inventory.region_names,
         servers=inventory.load_servers(public_key_directory),
+        trustees=inventory.load_trustees(public_key_directory),
+        trustee_threshold=inventory.get_trustee_threshold(),
     )
     verify_roll(manifest, roll)
     for server, host in zip(manifest.servers, list_browser_hosts(manifest), strict=True):
@@ -93,6 +95,21 @@ def describe_tolerated_losses(manifest: Manifest) -> list[str]:
     ]
 
 
+def describe_trustees(manifest: Manifest) -> list[str]:
+    """Return the lines that say what the trustees tolerate, and who can read what."""
+    count, threshold = manifest.trustee_count, manifest.trustee_threshold
+    if not count:
+        return [f"Trustees: none, so a ballot counts only if {MIN_SET_SIZE} members vote together."]
+    release_count = manifest.release_threshold
+    return [
+        f"Trustees: {count}. Counting deposited ballots needs {threshold}, so {count - threshold} "
+        "may be lost. No receipted ballot and no result depends on them.",
+        f"Malicious trustees tolerated: {release_count - 1}. Reading a deposited ballot takes the "
+        f"keys of {manifest.decryption_threshold} servers, together with {release_count} trustees "
+        f"or {MIN_SET_SIZE - 1} voters. Trustees alone can read none.",
+    ]
+
+
 def list_deployment_warnings(manifest: Manifest) -> list[str]:
     """Return the weaknesses of the manifest's server layout and voting period, and omissions."""
     warnings = []
@@ -115,13 +132,19 @@ def list_deployment_warnings(manifest: Manifest) -> list[str]:
                 f"region {name!r} has {size} of {manifest.server_count} servers, so its loss stops "
                 "the election"
             )
-    if is_electorate_too_small(manifest.roll_size, manifest.closes_at_s - manifest.opens_at_s):
+    if manifest.trustees and manifest.trustee_threshold == manifest.trustee_count:
+        warnings.append(
+            "the loss of any one trustee leaves all deposited ballots uncounted; name at least "
+            "four trustees, with a trustee_threshold below their number"
+        )
+    period_s = manifest.closes_at_s - manifest.opens_at_s
+    if not manifest.trustees and is_electorate_too_small(manifest.roll_size, period_s):
         period = timedelta(seconds=round(compute_max_voting_period_s(manifest.roll_size)))
         warnings.append(
             f"{manifest.roll_size:,} members cast fewer than {MIN_CASTS_PER_MINUTE} ballots a "
             f"minute in this voting period. A ballot is saved only with {MIN_SET_SIZE - 1} others, "
             "so members may wait for minutes and be told to vote again. Shorten the period to "
-            f"{period} (h:mm:ss), or announce times at which to vote"
+            f"{period} (h:mm:ss), announce times at which to vote, or name trustees"
         )
     return warnings
 

@@ -1,4 +1,4 @@
-"""The inventory of hosts and regions, joined with the servers' public keys."""
+"""The inventory of hosts, regions and trustees, joined with their public keys."""
 
 import re
 from pathlib import Path
@@ -16,14 +16,22 @@ from ruvera.election.identity import (
     encode_host_name,
     load_server_certificate,
 )
-from ruvera.election.manifest import ServerInfo, validate_server_name
+from ruvera.election.manifest import (
+    ServerInfo,
+    TrusteeInfo,
+    compute_min_trustee_threshold,
+    validate_server_name,
+)
 from ruvera.election.question import normalize_label
 from ruvera.errors import InputError, RuveraError
+from ruvera.trustee.keys import load_trustee_info
 
 MIN_SERVER_COUNT = 3
 INVENTORY_EXAMPLE_VALUES = {
     "servers": '[{ name = "north-1", region = "north", host = "north-1.example.org" }]',
     "browser_url": '"https://{name}.tally.example.org:{port}"',
+    "trustees": '["anna", "ben", "chloe", "david"]',
+    "trustee_threshold": "3",
     "name": '"north-1"',
     "region": '"north"',
     "host": '"north-1.example.org"',
@@ -51,6 +59,8 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     servers: tuple[InventoryServer, ...]
     browser_url: str = ""
+    trustees: tuple[str, ...] = ()
+    trustee_threshold: int | None = None
 
     def __post_init__(self) -> None:
         if len(self.servers) < MIN_SERVER_COUNT:
@@ -60,15 +70,16 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         owner_names: dict[str, str] = {}
         regions_by_label: dict[str, str] = {}
         names_by_key: dict[str, str] = {}
-        for server in self.servers:
-            validate_server_name(server.name)
+        for name in (*(server.name for server in self.servers), *self.trustees):
+            validate_server_name(name, "trustee" if name in self.trustees else "server")
             # Host names and some file systems ignore case.
-            if server.name.lower() in names_by_key:
+            if name.lower() in names_by_key:
                 raise InputError(
-                    f"server names {names_by_key[server.name.lower()]!r} and {server.name!r} are "
-                    "equal or differ only in case"
+                    f"names {names_by_key[name.lower()]!r} and {name!r} are equal or differ only "
+                    "in case"
                 )
-            names_by_key[server.name.lower()] = server.name
+            names_by_key[name.lower()] = name
+        for server in self.servers:
             # As separate regions, two spellings would hide a region that holds a majority.
             region = regions_by_label.setdefault(normalize_label(server.region), server.region)
             if region != server.region:
@@ -94,6 +105,18 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def region_names(self) -> tuple[str, ...]:
         """The regions, in order of first appearance."""
         return tuple(dict.fromkeys(server.region for server in self.servers))
+
+    def get_trustee_threshold(self) -> int:
+        """Return the stated threshold, or else the lowest safe one."""
+        if self.trustee_threshold is not None:
+            return self.trustee_threshold
+        return compute_min_trustee_threshold(len(self.trustees)) if self.trustees else 0
+
+    def load_trustees(self, public_key_directory: Path) -> tuple[TrusteeInfo, ...]:
+        """Return the manifest's trustees, with keys from `public_key_directory`/NAME.json."""
+        return tuple(
+            load_trustee_info(name, public_key_directory / f"{name}.json") for name in self.trustees
+        )
 
     def load_servers(self, public_key_directory: Path) -> tuple[ServerInfo, ...]:
         """Return the manifest's servers, with keys from `public_key_directory`/NAME.json."""

@@ -11,6 +11,7 @@ from ruvera.admin.amendment_history import check_roll_is_unamended
 from ruvera.admin.assembly import (
     assemble_manifest,
     describe_tolerated_losses,
+    describe_trustees,
     list_deployment_warnings,
 )
 from ruvera.admin.codes import check_private_path
@@ -35,6 +36,7 @@ from ruvera.election.rule_text import describe_choice_limits, describe_majority
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
 from ruvera.text.time_format import load_time_zone
+from ruvera.trustee.keys import compute_trustee_fingerprint
 
 
 @click.group("manifest")
@@ -49,14 +51,14 @@ def manifest_group() -> None:
     "inventory_path",
     required=True,
     type=EXISTING_FILE,
-    help="TOML file of the servers' names, regions and hosts.",
+    help="TOML file of the servers' names, regions and hosts, and the trustees' names.",
 )
 @click.option(
     "--public-keys",
     "public_key_directory",
     required=True,
     type=EXISTING_DIRECTORY,
-    help="Directory with NAME.json from each server.",
+    help="Directory with NAME.json from each server and trustee.",
 )
 @click.option(
     "--election",
@@ -80,7 +82,7 @@ def create_manifest(
     officer_key_path: Path | None,
     has_never_opened: bool,
 ) -> None:
-    """Freeze ELECTION_FILE, the roll and the servers in a manifest.
+    """Freeze ELECTION_FILE, the roll, the servers and the trustees in a manifest.
 
     The officer's key, which signs amendments, is generated unless its file exists.
     """
@@ -170,6 +172,10 @@ def _print_manifest(manifest: Manifest) -> None:
             f"  key fingerprint {compute_key_fingerprint(server)}"
         )
     click.echo(f"Malicious servers tolerated: {manifest.fault_limit}")
+    for line in describe_trustees(manifest):
+        click.echo(line)
+    for trustee in manifest.trustees:
+        print_line(f"  {trustee.name}  key fingerprint {compute_trustee_fingerprint(trustee)}")
     print_line(f"Help contact: {manifest.help_contact or 'none'}")
     for label, value in (
         ("Officer's public key", manifest.officer_key),

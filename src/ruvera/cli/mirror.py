@@ -31,7 +31,7 @@ def run_mirror(manifest: Manifest, data_directory: Path) -> None:
     """
     run_service(
         open_storage(data_directory, manifest),
-        open_http_network(manifest, tokens={}),
+        open_http_network(manifest),
         lambda storage, network: Mirror(manifest, storage, network, SystemRandom()),
         data_directory,
         lambda status: print_line(_describe_status(status, manifest)),

@@ -38,7 +38,7 @@ def trustee_group() -> None:
 )
 def generate_keys(name: str, key_directory: Path) -> None:
     """Generate a trustee's keys for one election."""
-    validate_server_name(name)
+    validate_server_name(name, "trustee")
     info = create_trustee_keys(name, key_directory, SystemRandom())
     click.echo(f"Key fingerprint: {compute_trustee_fingerprint(info)}")
     click.echo(f"Send {key_directory / PUBLIC_KEYS_FILE} to the officer as {name}.json.")

@@ -11,12 +11,9 @@ from ruvera.election.deposit_entries import (
     DepositVoided,
     SetConfirmed,
     SetReleased,
-    verify_trustee_entry,
 )
 from ruvera.election.entries import decode_entry
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.election.manifest import Manifest
-from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import OpenSet
 from ruvera.ledger.pending_deposits import Check, RecordedDeposit
 from ruvera.protocol.deposit_shares import compute_release
@@ -110,7 +107,8 @@ class Decisions:
 
     def _compute_release(self, open_set: OpenSet) -> bytes | None:
         manifest = self._context.manifest
-        if not _is_set_certified(manifest, open_set):
+        # The mirror has judged each confirmation itself, including its signature.
+        if len(open_set.confirmations) < manifest.trustee_threshold:
             return None
         held_deposits = (self._copy.held_deposits.get(item.number) for item in open_set.members)
         shares = [held.share for held in held_deposits if held and held.share is not None]
@@ -136,18 +134,3 @@ class Decisions:
                 entry.recovery_digest for entry in entries if isinstance(entry, VotingResumed)
             }
         return self._resumed_digests
-
-
-def _is_set_certified(manifest: Manifest, open_set: OpenSet) -> bool:
-    """Return whether the threshold of trustees signed. Only servers check that before a commit."""
-    signers = set()
-    for confirmation in open_set.confirmations:
-        try:
-            verify_trustee_entry(
-                manifest,
-                SetConfirmed(confirmation.trustee, open_set.set_id, confirmation.signature),
-            )
-        except VerificationError:
-            continue
-        signers.add(confirmation.trustee)
-    return len(signers) >= manifest.trustee_threshold

@@ -120,7 +120,9 @@ class HttpNetwork:
 
 @asynccontextmanager
 async def open_http_network(
-    manifest: Manifest, tokens: Mapping[str, str], network_class: type[HttpNetwork] = HttpNetwork
+    manifest: Manifest,
+    tokens: Mapping[str, str] | None = None,
+    network_class: type[HttpNetwork] = HttpNetwork,
 ) -> AsyncIterator[HttpNetwork]:
     """Yield a network whose connections close with the context."""
     # Unreachable servers must not use up a shared limit.
@@ -129,4 +131,4 @@ async def open_http_network(
         aiohttp.ClientSession(connector=connector, auto_decompress=False) as session,
         ApiClient(manifest) as api,
     ):
-        yield network_class(session, api, tokens)
+        yield network_class(session, api, tokens or {})
