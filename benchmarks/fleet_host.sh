@@ -2,6 +2,7 @@
 # One machine's whole part of a fleet run. See docs/simulation.md.
 #
 #   fleet_host.sh server INDEX [kill|pause:AT_S:DURATION_S ...]
+#   fleet_host.sh trustee INDEX [kill|pause:AT_S:DURATION_S ...]
 #   fleet_host.sh devices INDEX/COUNT (TRACE_FILE | option of ruvera trace ...)
 #   fleet_host.sh observer
 set -euo pipefail
@@ -13,22 +14,20 @@ sleep_until() {
     sleep "$(date +%s.%N | awk -v due="$((OPENS_AT + $1))" '{print (due > $1 ? due - $1 : 0)}')"
 }
 
-start_server() {
-    ruvera server "${server_options[@]}" >>"$REPORT_DIRECTORY/server.log" 2>&1 &
-    server_pid=$!
+start_process() {
+    ruvera "${arguments[@]}" >>"$REPORT_DIRECTORY/${arguments[0]}.log" 2>&1 &
+    process_id=$!
 }
 
-run_server() {
-    server_options=(--election election --keys "$PREPARED/keys/$1" --data data)
-    ruvera init "${server_options[@]}"
-    start_server
-    trap 'kill "$server_pid"' EXIT
-    for fault in "${@:2}"; do
+run_with_faults() {
+    start_process
+    trap 'kill "$process_id"' EXIT
+    for fault in "$@"; do
         IFS=: read -r action at_s duration_s <<<"$fault"
         sleep_until "$at_s"
-        if [[ $action == kill ]]; then kill -KILL "$server_pid"; else kill -STOP "$server_pid"; fi
+        if [[ $action == kill ]]; then kill -KILL "$process_id"; else kill -STOP "$process_id"; fi
         sleep_until "$((at_s + duration_s))"
-        if [[ $action == kill ]]; then start_server; else kill -CONT "$server_pid"; fi
+        if [[ $action == kill ]]; then start_process; else kill -CONT "$process_id"; fi
     done
     sleep_until "$SERVER_END_S"
 }
@@ -43,11 +42,19 @@ cd "$RUN_DIRECTORY"
 ruvera fleet stamp --prepared "$PREPARED" --opens-at "$OPENS_AT" \
     --close-s "$CLOSE_S" --grace-s "$GRACE_S" --output election
 case $1 in
-server) run_server "${@:2}" ;;
+server)
+    arguments=(server --election election --keys "$PREPARED/keys/$2" --data data)
+    ruvera init "${arguments[@]:1}"
+    run_with_faults "${@:3}"
+    ;;
+trustee)
+    arguments=(trustee run --election election --keys "$PREPARED/trustee-keys/$2" --data data)
+    run_with_faults "${@:3}"
+    ;;
 devices)
     if [[ -f $3 ]]; then ln -s "$3" trace.csv; else ruvera trace "${@:3}" --output trace.csv; fi
     run_and_copy_report simulate --trace trace.csv --shard "$2"
     ;;
 observer) run_and_copy_report fleet observe ;;
-*) echo "the role is $1, expected server, devices or observer" >&2 && exit 2 ;;
+*) echo "the role is $1, expected server, trustee, devices or observer" >&2 && exit 2 ;;
 esac

@@ -394,3 +394,66 @@ def test_browser_url_of_the_inventory_is_the_default_of_the_page(run_command):
 def test_browser_url_must_differ_from_the_pinned_host(run_command):
     edit_file("inventory.toml", "{name}.tally.example.org", "{host}")
     assert "use another DNS name" in run_command(CREATE_COMMAND, 1).stderr
+
+
+def add_trustees(run_command, names, setting=""):
+    """Name `names` in the inventory, generate their keys, and return their fingerprints."""
+    edit_file("inventory.toml", "servers = [", f"trustees = {names}\n{setting}\nservers = [")
+    fingerprints = []
+    for name in names:
+        result = run_command(f"trustee generate-keys --name {name} --keys {name}")
+        fingerprints.append(result.stdout.split()[2])
+        shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
+    return fingerprints
+
+
+def test_summary_says_what_the_trustees_tolerate(run_command):
+    fingerprints = add_trustees(run_command, ["anna", "ben", "chloe", "david"])
+    result = run_command(CREATE_COMMAND)
+    expected_texts = [
+        "Trustees: 4. Counting deposited ballots needs 3, so 1 may be lost.",
+        "Malicious trustees tolerated: 1.",
+        "the keys of 5 servers, together with 2 trustees or 9 voters",
+        *fingerprints,
+    ]
+    assert [text for text in expected_texts if text not in result.stdout] == []
+    assert result.stderr == ""
+
+
+def test_threshold_of_all_trustees_causes_a_warning(run_command):
+    add_trustees(run_command, ["anna", "ben", "chloe", "david"], "trustee_threshold = 4")
+    assert "the loss of any one trustee" in run_command(CREATE_COMMAND).stderr
+
+
+def test_unsafe_trustee_threshold_is_refused(run_command):
+    add_trustees(run_command, ["anna", "ben", "chloe", "david", "eva"], "trustee_threshold = 3")
+    assert "5 trustees need 4 to 5" in run_command(CREATE_COMMAND, 1).stderr
+
+
+@pytest.mark.parametrize(
+    ("source", "message"),
+    [
+        ("ben/public-keys.json", "generated for 'ben', not for 'anna'"),
+        ("anna/trustee-secret-keys.json", "must never leave their machine"),
+        ("north-1/public-keys.json", "malformed trustee key file public/anna.json"),
+    ],
+)
+def test_wrong_trustee_key_file_is_refused(run_command, source, message):
+    add_trustees(run_command, ["anna", "ben"])
+    shutil.copy(source, "public/anna.json")
+    assert message in run_command(CREATE_COMMAND, 1).stderr
+
+
+def test_trustee_refuses_other_keys_and_erases_its_own_only_on_request(run_command):
+    add_trustees(run_command, ["anna", "ben"])
+    run_command(CREATE_COMMAND)
+    run_command("trustee generate-keys --name anna --keys other")
+    for keys, message in ("other", "not belong to any trustee"), ("north-1", "is missing"):
+        command = f"trustee run --election election --keys {keys} --data data"
+        assert message in run_command(command, 1).stderr
+    assert "not empty" in run_command("trustee generate-keys --name anna --keys anna", 1).stderr
+    run_command("trustee erase-keys --keys anna", 2)
+    run_command("trustee erase-keys --keys anna --cancelled", 1, stdin="n\n")
+    assert Path("anna/trustee-secret-keys.json").exists()
+    run_command("trustee erase-keys --keys anna --cancelled", stdin="y\n")
+    assert not Path("anna/trustee-secret-keys.json").exists()

@@ -145,3 +145,19 @@ def test_rate_steps_are_exact_and_reproducible():
     rows = generate_rows("600:10", "0:10", "1200:10", repeat_share=0)
     assert Counter(row.arrival_s // 10 for row in rows) == {0: 100, 2: 200}
     assert rows == generate_rows("600:10", "0:10", "1200:10", repeat_share=0)
+
+
+def test_leavers_change_only_the_departure_times():
+    rows = generate_rows("60000:2", leave_share=0.5)
+    times_s = [row.leave_after_s for row in rows if row.leave_after_s is not None]
+    assert 0.45 < len(times_s) / len(rows) < 0.55
+    assert 3 <= min(times_s) < 4 and 55 < max(times_s) <= 60
+    assert [replace(row, leave_after_s=None) for row in rows] == generate_rows("60000:2")
+
+
+def test_fault_may_target_only_an_existing_trustee(tmp_path):
+    path = tmp_path / "faults.csv"
+    path.write_text("at_s,duration_s,action,target\n1,2,wipe,trustee:3\n")
+    assert read_faults(path, 5, trustee_count=4) == [Fault(1, 2, "wipe", "trustee:3")]
+    with pytest.raises(InputError, match="trustee:3 is out of range; --trustees is 3"):
+        read_faults(path, 5, trustee_count=3)

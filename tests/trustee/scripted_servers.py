@@ -1,0 +1,135 @@
+"""All servers of an election as one scripted party, which signs whatever ledger it likes."""
+
+import asyncio
+
+from ruvera.api.mirror_messages import MirrorDemand
+from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
+from ruvera.consensus.messages import LogRecord, ProvedCommit, ProvedRecovery
+from ruvera.consensus.mirror_slices import LedgerSlice
+from ruvera.election import deposit_entries, entries
+from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
+from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
+from tests.support.deposits import create_test_deposit
+from tests.support.ledgers import LedgerBuilder, open_ledger, sign_as_servers
+
+# The tests run trustee 0. The servers hold the keys of the others.
+OTHER_TRUSTEES = (1, 2, 3)
+
+
+class ScriptedServers:
+    """Implements TrusteeNetwork. Every submitted entry is appended, and listed in `submissions`."""
+
+    def __init__(self, election):
+        self.election, self.manifest = election, election.manifest
+        self.ledger = open_ledger(election)
+        self.shares = {}  # by deposit digest
+        self.submissions = []
+        self.uploaded_digests = set()
+        self.demanded_digests = set()
+        self.rewrite_share = lambda _server, item: item
+        self.on_submission = lambda _entry: None
+
+    def create_deposits(self, voters, **options):
+        key = self.ledger.state.election_key
+        return [create_test_deposit(self.election, key, voter, 1, **options) for voter in voters]
+
+    def summarize_deposit(self, deposit):
+        """Store `deposit`, and return its summary."""
+        public, voter = deposit.public, deposit.public.join.header.voter_index
+        digest = compute_deposit_digest(self.manifest.digest, public)
+        self.shares[digest] = TrusteeShare(public, get_encrypted_share(self.manifest, deposit, 0))
+        granted_key = self.ledger.state.amendments.get_granted_key(voter)
+        return deposit_entries.DepositSummary(voter, granted_key, public.is_exclusive, digest)
+
+    def record_summaries(self, summaries):
+        manifest, key = self.manifest, self.ledger.state.election_key.encode()
+        digest = deposit_entries.compute_deposits_digest(manifest.digest, key, tuple(summaries))
+        signers = range(compute_attester_count(manifest))
+        entry = deposit_entries.DepositsRecorded(
+            tuple(summaries),
+            key,
+            tuple(range(compute_holder_count(manifest))),
+            sign_as_servers(self.election, digest, signers),
+        )
+        assert self.ledger.append_entry(entry) == entries.Verdict()
+
+    def record_deposits(self, voters, **options):
+        deposits = self.create_deposits(voters, **options)
+        self.record_summaries([self.summarize_deposit(deposit) for deposit in deposits])
+
+    def append_trustee_entry(self, entry):
+        key = self.election.trustee_identities[entry.trustee].signing_key
+        signed_entry = deposit_entries.sign_trustee_entry(self.manifest, key, entry)
+        assert self.ledger.append_entry(signed_entry).is_accepted
+
+    def open_set(self):
+        """Have the other trustees check all pending deposits as exclusive, and open their set."""
+        state = self.ledger.state
+        numbers = tuple(item.number for item in state.deposits.pending.iterate_deposits())
+        for trustee in OTHER_TRUSTEES:
+            entry = deposit_entries.DepositsChecked(trustee, state.recovery_digest, numbers)
+            self.append_trustee_entry(entry)
+        entry = state.create_unlocking_entry(OTHER_TRUSTEES)
+        assert self.ledger.append_joint_entry(entry).is_accepted
+        return list(state.deposits.open_sets)[-1]
+
+    def confirm_set(self, set_id, trustees=OTHER_TRUSTEES):
+        for trustee in trustees:
+            self.append_trustee_entry(deposit_entries.SetConfirmed(trustee, set_id))
+
+    def certify_invalid_entry(self, entry):
+        """Append `entry` as accepted, without the rules."""
+        record = (entries.encode_entry(entry), entries.encode_verdict(entries.Verdict()))
+        self.ledger.machine.append(*record)
+        self.ledger.log.append(record)
+        self.ledger.tree.append(hash_ledger_leaf(*record))
+
+    def truncate_ledger(self, size):
+        records, self.ledger = self.ledger.log[:size], LedgerBuilder(self.election)
+        for payload, _ in records:
+            self.ledger.append_payload(payload)
+
+    def recover_ledger(self, size):
+        self.truncate_ledger(size)
+        assert self.ledger.append_recovery(range(self.manifest.quorum)).is_accepted
+
+    def list_submissions(self, entry_type):
+        return [entry for entry in self.submissions if isinstance(entry, entry_type)]
+
+    async def fetch_slice(self, _server, start):
+        await asyncio.sleep(0.5)
+        ledger = self.ledger
+        size, proofs = len(ledger.log), [ledger.prove_entry(i) for i, *_ in ledger.state.recoveries]
+        recoveries = tuple(ProvedRecovery(p.index, p.payload, p.verdict, p.proof) for p in proofs)
+        first_index = min(start, size - 1)
+        return LedgerSlice(
+            ProvedCommit(0, ledger.create_checkpoint(), recoveries),
+            first_index,
+            tuple(LogRecord(0, *record) for record in ledger.log[first_index:]),
+            ledger.tree.prove_slice(first_index, size, size),
+            None,
+        )
+
+    async def fetch_evidence(self, _server, _ledger_indexes):
+        return ()
+
+    async def fetch_demand(self, _server, _token):
+        return MirrorDemand(False, None, ())
+
+    async def report_checkpoint(self, _checkpoint):
+        return CheckpointStatus.INCLUDED
+
+    async def fetch_shares(self, server, digests):
+        items = (self.shares[digest] for digest in digests if digest in self.shares)
+        return [self.rewrite_share(server, item) for item in items]
+
+    async def submit_entry(self, _server, payload):
+        self.submissions.append(entries.decode_entry(payload))
+        self.on_submission(self.submissions[-1])
+        self.ledger.append_payload(payload)
+        return SubmissionReply()
+
+    async def exchange_public_deposits(self, _server, publics):
+        self.uploaded_digests |= {compute_deposit_digest(self.manifest.digest, p) for p in publics}
+        return sorted(self.demanded_digests - self.uploaded_digests)
