@@ -10,7 +10,7 @@ from ruvera.election import deposit_entries, entries
 from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
 from ruvera.election.limits import compute_attester_count, compute_holder_count
 from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
-from tests.support.deposits import create_test_deposit
+from tests.support.deposit_ballots import create_test_deposit
 from tests.support.ledgers import LedgerBuilder, open_ledger, sign_as_servers
 
 # The tests run trustee 0. The servers hold the keys of the others.

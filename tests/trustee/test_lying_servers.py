@@ -85,14 +85,8 @@ def forge_voter(servers):
 
 def forge_key(servers):
     """The servers sign voter 9's join with a key of their own."""
-    credentials = servers.election.credentials
-    credential, credentials[9] = (
-        credentials[9],
-        replace(credentials[9], secret=credentials[30].secret),
-    )
-    (deposit,) = servers.create_deposits([9])
-    credentials[9] = credential
-    return servers.summarize_deposit(deposit)
+    key = servers.election.identities[0].signing_key
+    return servers.summarize_deposit(*servers.create_deposits([9], voter_key=key))
 
 
 def use_withdrawn_key(servers):

@@ -242,11 +242,11 @@ def validate_slot_count(questions: tuple[Question, ...]) -> None:
         )
 
 
-def validate_server_name(name: str) -> None:
+def validate_server_name(name: str, role: str = "server") -> None:
     """Raise InputError unless `name` is safe in a file name, a host name and a log line."""
     if not _SERVER_NAME_PATTERN.fullmatch(name):
         raise InputError(
-            f"server name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores, "
+            f"{role} name {name!r} must be 1 to 63 letters, digits, dots, dashes or underscores, "
             "and start with a letter or digit"
         )
 
