@@ -133,7 +133,7 @@ class DepositsAbandoned(Record, frozen=True, tag="deposits_abandoned"):
 TrusteeEntry = DepositsChecked | SetConfirmed | SetReleased
 DepositEntry = DepositsRecorded | DepositVoided | SetOpened | DepositsAbandoned | TrusteeEntry
 
-_TrusteeEntryT = TypeVar("_TrusteeEntryT", DepositsChecked, SetConfirmed, SetReleased)
+_TrusteeEntryT = TypeVar("_TrusteeEntryT", bound=TrusteeEntry)
 
 
 def compute_deposits_digest(
