@@ -66,11 +66,15 @@ async def test_three_trustees_count_all_deposits_after_the_close(tmp_path, monke
                 assert all([await api.get_receipt(index) for index in range(VOTER_COUNT)])
             run_ruvera(tmp_path, "export --election election --output record")
             trustees[0].send_signal(signal.SIGTERM)
-            assert "Complete: the election is closed with 10 ballots" in wait_for_output(trustees[0])
+            assert "Complete: the election is closed with 10 ballots" in wait_for_output(
+                trustees[0]
+            )
     assert f"{VOTER_COUNT} ballots" in run_ruvera(tmp_path, "verify record")
     run_ruvera(tmp_path, "keys prove-result --record record --output proof.json")
     run_ruvera(tmp_path, "trustee erase-keys --keys prepared/trustee-keys/0 --proof proof.json")
-    assert [path.name for path in tmp_path.glob("prepared/trustee-keys/0/*")] == ["public-keys.json"]
+    assert [path.name for path in tmp_path.glob("prepared/trustee-keys/0/*")] == [
+        "public-keys.json"
+    ]
 
 
 def test_simulation_counts_members_who_leave_while_trustees_fail(tmp_path):

@@ -6,7 +6,7 @@ from ruvera.api.mirror_messages import MirrorDemand
 from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
 from ruvera.consensus.messages import LogRecord, ProvedCommit, ProvedRecovery
 from ruvera.consensus.mirror_slices import LedgerSlice
-from ruvera.consensus.tree import LedgerTree
+from ruvera.consensus.tree import LogTree
 from ruvera.election import deposit_entries, entries
 from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
 from ruvera.election.limits import compute_attester_count, compute_holder_count
@@ -108,7 +108,7 @@ class ScriptedServers:
             ProvedCommit(0, ledger.create_checkpoint(), recoveries),
             first_index,
             tuple(LogRecord(0, *record) for record in ledger.log[first_index:]),
-            LedgerTree.prove_slice(ledger.tree, first_index, size, size),
+            LogTree.prove_slice(ledger.tree, first_index, size, size),
             None,
         )
 

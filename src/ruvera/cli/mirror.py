@@ -34,7 +34,8 @@ def run_mirror(manifest: Manifest, data_directory: Path) -> None:
         open_http_network(manifest),
         lambda storage, network: Mirror(manifest, storage, network, SystemRandom()),
         data_directory,
-        lambda status: print_line(_describe_status(status, manifest)),
+        lambda status: _describe_status(status, manifest),
+        print_line,
     )
 
 

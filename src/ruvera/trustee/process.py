@@ -48,7 +48,8 @@ def run_service(
     network_context: AbstractAsyncContextManager[HttpNetwork],
     create_service: Callable[[Storage, HttpNetwork], Service[StatusT_co]],
     data_directory: Path,
-    print_status: Callable[[StatusT_co], None],
+    describe_status: Callable[[StatusT_co], str],
+    print_line: Callable[[str], None],
 ) -> None:
     """Run until SIGTERM or SIGINT, or raise the service's first error."""
 
@@ -60,7 +61,9 @@ def run_service(
             service = create_service(storage, network)
             tasks = [
                 group.create_task(service.run_forever()),
-                group.create_task(_publish_status(service, data_directory, print_status)),
+                group.create_task(
+                    _publish_status(service, data_directory, describe_status, print_line)
+                ),
             ]
             stop_requested = asyncio.Event()
             for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -68,6 +71,9 @@ def run_service(
             await stop_requested.wait()
             for task in tasks:
                 task.cancel()
+            if service.is_loaded:
+                with suppress(OSError):
+                    print_line(describe_status(service.get_status()))
 
     logging.basicConfig(format="%(message)s")
     logging.getLogger("ruvera").setLevel(logging.INFO)
@@ -106,15 +112,19 @@ def run_trustee_process(
             manifest, roll, identity, storage, network, SystemRandom()
         ),
         data_directory,
-        lambda status: print_line(describe_trustee_status(status, manifest)),
+        lambda status: describe_trustee_status(status, manifest),
+        print_line,
     )
 
 
 async def _publish_status(
-    service: Service[StatusT_co], data_directory: Path, print_status: Callable[[StatusT_co], None]
+    service: Service[StatusT_co],
+    data_directory: Path,
+    describe_status: Callable[[StatusT_co], str],
+    print_line: Callable[[str], None],
 ) -> None:
     """Rewrite the status file every second, and print each change at a limited rate."""
-    printed_status, next_print_s = None, 0.0
+    printed_line, next_print_s = None, 0.0
     while True:
         await asyncio.sleep(STATUS_INTERVAL_S)
         if not service.is_loaded:
@@ -123,7 +133,7 @@ async def _publish_status(
         document = {"time_s": int(time.time()), **msgspec.structs.asdict(status)}
         data = encode_json_document(document)
         await asyncio.to_thread(replace_file, data_directory / STATUS_FILE, data)
-        if status != printed_status and time.monotonic() >= next_print_s:
-            printed_status, next_print_s = status, time.monotonic() + PRINT_INTERVAL_S
+        if (line := describe_status(status)) != printed_line and time.monotonic() >= next_print_s:
+            printed_line, next_print_s = line, time.monotonic() + PRINT_INTERVAL_S
             with suppress(OSError):  # A closed terminal must not end the process.
-                await asyncio.to_thread(print_status, status)
+                await asyncio.to_thread(print_line, line)
