@@ -80,6 +80,11 @@ def record_seated_deposits(recorder: Recorder) -> None:
 
 
 def record_exposed_deposit(recorder: Recorder) -> None:
+    recorder.start_cluster().collect_deals()
+    recorder.ledger.end_grace()
+    grace_entry = recorder.ledger.prove_entry(len(recorder.ledger.log) - 1)
+    refusal = frames.Refused(frames.RefusalReason.CLOSED, grace_entry)
+    recorder.add_valid("close exposes a seated device", refusal, refusal)
     cluster = recorder.start_cluster()
     cluster.collect_deals()
     cluster.abort_cluster()

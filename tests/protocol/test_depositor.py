@@ -110,6 +110,18 @@ def test_dissolve_clears_the_exposure(cluster, voter):
     assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
 
 
+def test_close_does_not_clear_the_exposure(ledger, cluster, voter):
+    cluster.collect_deals()
+    ledger.end_grace()
+    refusal = frames.Refused(frames.RefusalReason.CLOSED, ledger.prove_entry(len(ledger.log) - 1))
+    device = voter.load_device()
+    deliver_from(device, "first", refusal)
+    voter.apply_step(deliver_from(device, "second", refusal))
+    assert voter.result.reason == "closed"
+    voter.cast_ballot(0)  # A recovery has dropped the end of the grace.
+    assert not voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
 def test_damaged_state_makes_only_fallbacks(ledger):
     voter = LocalVoter(ledger, 0)
     voter.state = b"damaged"

@@ -11,17 +11,20 @@ from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
 from ruvera.admin.new_member import list_unknown_additions
 from ruvera.api.officer_responses import VotedFlag
-from ruvera.cli.api_query import query_api
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory
 from ruvera.cli.election_format import (
     any_manifest_option,
 )
-from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
+from ruvera.cli.ledger_source import (
+    LedgerSource,
+    open_ledger_source,
+    query_waiting_deposit,
+    record_option,
+)
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
-from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election.credentials import has_valid_checksum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -59,7 +62,9 @@ def look_up_member(
                 if has_valid_checksum(row.code)
                 else CodeStatus.DAMAGED,
                 # A record is of a closed election, where no deposit waits.
-                partial(_has_waiting_deposit, manifest) if record_path is None else lambda _: False,
+                partial(query_waiting_deposit, manifest)
+                if record_path is None
+                else lambda _: False,
             )
             for row in rows
         ]
@@ -78,15 +83,6 @@ def _open_checked_source(manifest: Manifest, record_path: Path | None) -> Ledger
     if record_path is None:
         detect_rollback(manifest)
     return open_ledger_source(manifest, record_path)
-
-
-def _has_waiting_deposit(manifest: Manifest, voter_index: int) -> bool:
-    if not manifest.trustees:
-        return False
-    [flag] = query_api(
-        manifest, None, lambda api: fetch_voted_flags(api, voter_index + 1, voter_index)
-    )
-    return flag == VotedFlag.DEPOSITED
 
 
 def _describe_vote(

@@ -6,6 +6,7 @@ from typing import Protocol, TypeVar
 
 import click
 
+from ruvera.api.officer_responses import VotedFlag
 from ruvera.cli.api_query import query_api
 from ruvera.cli.election_format import (
     is_archived,
@@ -81,6 +82,18 @@ class _ServerLedger:
             raise UnreachableError(
                 f"{error}. After the count, helpdesk, amend list and receipt work with --record"
             ) from error
+
+
+def query_waiting_deposit(
+    manifest: Manifest, voter_index: int, server_index: int | None = None
+) -> bool:
+    """Return whether the servers hold a deposit of `voter_index` that a set may still count."""
+    if not manifest.trustees:
+        return False
+    [flag] = query_api(
+        manifest, server_index, lambda api: fetch_voted_flags(api, voter_index + 1, voter_index)
+    )
+    return flag == VotedFlag.DEPOSITED
 
 
 def open_ledger_source(

@@ -25,7 +25,12 @@ from ruvera.cli.election_format import (
     is_archived,
     select_format,
 )
-from ruvera.cli.ledger_source import LedgerSource, open_ledger_source, record_option
+from ruvera.cli.ledger_source import (
+    LedgerSource,
+    open_ledger_source,
+    query_waiting_deposit,
+    record_option,
+)
 from ruvera.client.api import ApiError, UnreachableError
 from ruvera.client.rollback import commit_report
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
@@ -130,6 +135,15 @@ def show_receipt(
             print_line(f"The {source_name} counts the ballot of {receipt_file}.", err=True)
         elif voter_index is not None:
             receipt = _fetch_receipt(manifest, source, voter_index, credential)
+            if receipt is None and record_path is None and manifest.trustees:
+                if query_waiting_deposit(manifest, voter_index, server_index):
+                    raise RuveraError(
+                        f"no receipt yet: a ballot of voter {voter_index} is deposited, and is "
+                        "saved once it has a receipt. Repeat this command later; `ruvera status` "
+                        "shows what deposits wait for"
+                    )
+                # A set may have counted the deposit between the two queries.
+                receipt = _fetch_receipt(manifest, source, voter_index, credential)
     except UnreachableError as error:
         if is_on_local_roll is False:
             raise InputError(

@@ -762,7 +762,10 @@ class Device:
         if self._state.receipt is None:
             self._state.erase_cast()
         if reason == RefusalReason.CLOSED.value:
-            self._state.attempt = None  # No seat can still be counted.
+            # No seat can still be counted, but a recovery may reopen voting after its release.
+            is_seated = self._state.attempt is not None and self._state.attempt.seat is not None
+            self._state.exposure_count += is_seated and bool(self._manifest.trustees)
+            self._state.attempt = None
         self.is_casting = False
         result = build_result(reason, is_exposed=self.is_exposed)
         return Step(encode(self._state), result=result)
