@@ -80,9 +80,9 @@ async def test_resume_saves_no_receipt_that_the_ledger_lacks(
     voter.deliver_frame(Counted(receipt))
     with open_file_store(directory / "config/ruvera", ledger.manifest, 0) as store:
         store.save(voter.state)
-    monkeypatch.setattr(
-        "ruvera.cli.vote.VoterClient", partial(VoterClient, connector=open_connection)
-    )
+    # The client's rollback report would consume one of `responses`.
+    create_client = partial(VoterClient, connector=open_connection, reporter=AsyncMock())
+    monkeypatch.setattr("ruvera.cli.vote.VoterClient", create_client)
     monkeypatch.setattr(ApiClient, "is_on_roll", AsyncMock(return_value=True))
     responses += [(404, ErrorResponse("no_receipt", ""))] * denial_count + [(200, receipt)]
     options = ["--code", format_code(ledger.election.credentials[0]), "--resume", "--output", path]
