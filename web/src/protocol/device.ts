@@ -774,7 +774,12 @@ export class Device {
     this.#slotValues = null;
     this.isActive = false;
     eraseCast(this.#state);
-    if (reason === "closed") this.#state.attempt = null; // No seat can still be counted.
+    if (reason === "closed") {
+      // No seat can still be counted, but a recovery may reopen voting after its release.
+      const hasTrustees = this.manifest.trustees.length > 0;
+      if (hasTrustees && this.#state.attempt?.seat) this.#state.exposure_count += 1;
+      this.#state.attempt = null;
+    }
     return { state: encodeDeviceState(this.#state), result: { reason } };
   }
 }
