@@ -10,7 +10,7 @@ from ruvera.election.entries import Rejection, decode_verdict, encode_entry
 from ruvera.errors import InvariantError
 from ruvera.ledger.machine import ElectionMachine
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, build_complete_ledger
+from tests.support.ledgers import LedgerBuilder, build_complete_ledger, get_state_fields
 
 ELECTION = create_test_election(5, 40, option_count=3)
 TERM_STARTED = encode_entry(entries.TermStarted(1, 0))
@@ -19,20 +19,6 @@ TERM_STARTED = encode_entry(entries.TermStarted(1, 0))
 @pytest.fixture(scope="module")
 def ledger():
     return build_complete_ledger(ELECTION)
-
-
-def get_state_fields(state):
-    return vars(state) | {
-        "turnout": state.turnout.ballot_counts,
-        "amendments": state.amendments.entries,
-        "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
-        "exposures": vars(state.exposures),
-        "failed_reservations": vars(state.failed_reservations),
-        "_absences": vars(state._absences),
-        "_reports": vars(state._reports),
-        "_voters": vars(state._voters),
-        "encrypted_total": state.encrypted_total.get_ciphertexts(),
-    }
 
 
 def test_truncated_entries_have_no_effect_at_any_index(ledger):

@@ -8,9 +8,14 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore
 from ruvera.election import entries
 from ruvera.ledger.machine import ElectionMachine
-from tests.ledger.test_machine import ELECTION, get_state_fields
+from tests.ledger.test_machine import ELECTION
 from tests.simulation.world import Disk
-from tests.support.ledgers import build_complete_ledger, open_ledger, sign_checkpoint
+from tests.support.ledgers import (
+    build_complete_ledger,
+    get_state_fields,
+    open_ledger,
+    sign_checkpoint,
+)
 
 SECRET = b"secret"
 

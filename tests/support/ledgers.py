@@ -170,6 +170,21 @@ def sign_statement(
     return msgspec.structs.replace(checkpoint, signatures=signatures)
 
 
+def get_state_fields(state: ElectionState) -> dict[str, object]:
+    """Return all of `state` in a form that compares by value."""
+    return vars(state) | {
+        "turnout": state.turnout.ballot_counts,
+        "amendments": state.amendments.entries,
+        "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
+        "exposures": vars(state.exposures),
+        "failed_reservations": vars(state.failed_reservations),
+        "_absences": vars(state._absences),
+        "_reports": vars(state._reports),
+        "_voters": vars(state._voters),
+        "encrypted_total": state.encrypted_total.get_ciphertexts(),
+    }
+
+
 class LedgerBuilder:
     """Appends and commits entries on behalf of all servers. `log` holds (payload, verdict)."""
 
@@ -199,8 +214,8 @@ class LedgerBuilder:
             entries.encode_entry(add_statements(self.election, entry, server_indexes))
         )
 
-    def append_payload(self, payload: bytes) -> Verdict:
-        verdict = self.machine.append(payload, get_root=self.tree.get_root)
+    def append_payload(self, payload: bytes, known_verdict: bytes | None = None) -> Verdict:
+        verdict = self.machine.append(payload, known_verdict, get_root=self.tree.get_root)
         self.log.append((payload, verdict))
         self.tree.append(hash_ledger_leaf(payload, verdict))
         self.machine.commit(len(self.log))
@@ -275,8 +290,9 @@ class LedgerBuilder:
     def attest_subtotal(
         self, subtotal: Subtotal, wall_time_s: int = 0, completion: bytes = b""
     ) -> SubtotalCommitted:
-        """Attest `subtotal` under the prefix of its cluster, or the current one if it has none."""
+        """Attest `subtotal` under the prefix of its set or cluster, or else the current one."""
         prefix = self.state.open_clusters.get(subtotal.cluster_id, self.state)
+        prefix = self.state.deposits.open_sets.get(subtotal.cluster_id, prefix)
         return attest_subtotal(
             self.election, subtotal, prefix.prefix_digest, wall_time_s, completion
         )

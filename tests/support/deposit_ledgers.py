@@ -1,0 +1,129 @@
+"""Builds the ledger entries of deposits and sets, with real signatures but without ballots."""
+
+from collections.abc import Iterable, Sequence
+from functools import cache
+from random import Random
+
+from ruvera.crypto.group import SCALAR_SIZE
+from ruvera.election import deposit_entries, entries
+from ruvera.election.deposit_entries import DepositSummary, sign_trustee_entry
+from ruvera.election.entries import Verdict
+from ruvera.election.limits import compute_holder_count
+from ruvera.ledger.deposits import OpenSet
+from tests.support.elections import OFFICER_KEY, TestElection, create_test_election
+from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger, sign_as_servers
+
+
+class DepositLedgerBuilder(LedgerBuilder):
+    """A LedgerBuilder of an election with trustees, which starts with the entries of `log`."""
+
+    def __init__(self, election: TestElection, log: Iterable[tuple[bytes, bytes]]) -> None:
+        super().__init__(election)
+        for payload, verdict in log:
+            self.append_payload(payload, verdict)
+        self.rng = Random(f"deposits-{len(self.log)}")
+        self.trustees = tuple(range(self.manifest.trustee_threshold))
+
+    def create_summaries(self, voters: Iterable[int], is_exclusive: bool) -> list[DepositSummary]:
+        """Return a new deposit under the current key of each of `voters`."""
+        get_key = self.state.amendments.get_granted_key
+        return [
+            DepositSummary(voter, get_key(voter), is_exclusive, self.rng.randbytes(32))
+            for voter in voters
+        ]
+
+    def attest_deposits(
+        self, summaries: Sequence[DepositSummary], attesters: Iterable[int] | None = None
+    ) -> deposit_entries.DepositsRecorded:
+        key = self.state.election_key.encode()
+        holders = tuple(range(compute_holder_count(self.manifest)))
+        digest = deposit_entries.compute_deposits_digest(self.manifest.digest, key, summaries)
+        attestations = sign_as_servers(self.election, digest, attesters or holders)
+        return deposit_entries.DepositsRecorded(tuple(summaries), key, holders, attestations)
+
+    def record_deposits(self, voters: Iterable[int], is_exclusive: bool = True) -> Verdict:
+        return self.append_entry(self.attest_deposits(self.create_summaries(voters, is_exclusive)))
+
+    def sign_as_trustee(self, entry: deposit_entries.TrusteeEntry) -> deposit_entries.TrusteeEntry:
+        key = self.election.trustee_identities[entry.trustee].signing_key
+        return sign_trustee_entry(self.manifest, key, entry)
+
+    def create_checks(
+        self, trustee: int, **numbers: Iterable[int]
+    ) -> deposit_entries.DepositsChecked:
+        """Return signed checks. `numbers` may have `exclusive`, `fallback` and `unusable`."""
+        fields = {name: tuple(values) for name, values in numbers.items()}
+        entry = deposit_entries.DepositsChecked(trustee, self.state.recovery_digest, **fields)
+        return self.sign_as_trustee(entry)
+
+    def create_honest_checks(self, trustee: int) -> deposit_entries.DepositsChecked:
+        """Return a check of each unchecked pending deposit, with the kind that its device chose."""
+        pending = self.state.deposits.pending
+        unchecked = [
+            item
+            for item in pending.iterate_deposits()
+            if not pending.get_check(item.number, trustee)
+        ]
+        return self.create_checks(
+            trustee,
+            exclusive=[item.number for item in unchecked if item.is_exclusive],
+            fallback=[item.number for item in unchecked if not item.is_exclusive],
+        )
+
+    def check_deposits(self) -> None:
+        """Let `self.trustees` check every pending deposit."""
+        for trustee in self.trustees:
+            self.append_entry(self.create_honest_checks(trustee))
+
+    def create_set_opening(
+        self, trustees: Sequence[int], has_statements: bool = False
+    ) -> deposit_entries.SetOpened:
+        if not has_statements:
+            return deposit_entries.SetOpened(tuple(trustees))
+        entry = self.state.create_unlocking_entry(tuple(trustees))
+        return add_statements(self.election, entry, range(self.manifest.fault_limit + 1))
+
+    def open_set(self, has_statements: bool = False) -> OpenSet | None:
+        """Return the set that `self.trustees` open, or None if the ledger rejects it."""
+        verdict = self.append_entry(self.create_set_opening(self.trustees, has_statements))
+        return list(self.state.deposits.open_sets.values())[-1] if verdict.is_accepted else None
+
+    def create_confirmation(self, set_id: bytes, trustee: int) -> deposit_entries.SetConfirmed:
+        return self.sign_as_trustee(deposit_entries.SetConfirmed(trustee, set_id))
+
+    def create_release(self, set_id: bytes, trustee: int) -> deposit_entries.SetReleased:
+        partial_sum = bytes(SCALAR_SIZE * (self.manifest.layout.witness_size + 1))
+        return self.sign_as_trustee(deposit_entries.SetReleased(trustee, set_id, partial_sum))
+
+    def commit_set(self, open_set: OpenSet) -> Verdict:
+        return self.append_entry(
+            self.create_subtotal_entry(open_set.set_id, open_set.voter_indexes)
+        )
+
+    def create_abandonment(
+        self, has_officer: bool, signers: Iterable[int] | None = None
+    ) -> deposit_entries.DepositsAbandoned:
+        state = self.state
+        digest = deposit_entries.compute_abandonment_digest(
+            self.manifest.digest, state.recovery_digest
+        )
+        signature = OFFICER_KEY.sign(digest) if has_officer else b""
+        entry = deposit_entries.DepositsAbandoned(
+            state.recovery_digest, state.deposits.progress_count, signature
+        )
+        return add_statements(self.election, entry, signers)
+
+    def abort_cluster(self, cluster_id: bytes) -> Verdict:
+        """Abort a cluster without a dissolve proof, which exposes its voters."""
+        return self.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
+
+
+def open_deposit_ledger(voter_count: int = 100, trustee_count: int = 4) -> DepositLedgerBuilder:
+    """Return the ledger of an open election with five servers, of which one may be malicious."""
+    return DepositLedgerBuilder(*_create_open_election(voter_count, trustee_count))
+
+
+@cache
+def _create_open_election(voter_count: int, trustee_count: int):
+    election = create_test_election(5, voter_count, trustee_count=trustee_count)
+    return election, tuple(open_ledger(election).log)
