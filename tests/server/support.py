@@ -50,11 +50,14 @@ class Response(NamedTuple):
 class Deployment:
     """The directories of an election, whose servers can run on the test's event loop."""
 
-    def __init__(self, directory: Path, server_count: int) -> None:
+    def __init__(self, directory: Path, server_count: int, trustee_count: int = 0) -> None:
         self._reservations = [reserve_port(HOST) for _ in range(2 * server_count)]
         ports = [item.getsockname()[1] for item in self._reservations]
         self.election = create_test_election(
-            server_count, VOTER_COUNT, ports=list(zip(ports[::2], ports[1::2], strict=True))
+            server_count,
+            VOTER_COUNT,
+            ports=list(zip(ports[::2], ports[1::2], strict=True)),
+            trustee_count=trustee_count,
         )
         self.election.write(directory / "election")
         self.manifest = self.election.manifest

@@ -6,10 +6,11 @@ from msgspec import Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
-from ruvera.serialization import Bytes32
+from ruvera.serialization import Bytes32, Signature
 
 # One page takes a few milliseconds of the event loop.
 VOTERS_PER_PAGE = 32_768
+ABANDONMENT_PATH = "/v1/abandonment"
 
 
 class AmendmentPage(Struct, frozen=True):
@@ -32,6 +33,20 @@ class AwaitedRecovery(Struct, frozen=True):
 
     digest: Bytes32 | None = None
     recoveries: tuple[PastRecovery, ...] = ()
+
+
+class AbandonmentStatus(Struct, frozen=True):
+    """GET /v1/abandonment: whether the close waits for the trustees of `waiting_count` deposits."""
+
+    is_close_blocked: bool
+    waiting_count: int
+    recovery_digest: bytes
+
+
+class AbandonmentConsent(Struct, frozen=True):
+    """POST /v1/abandonment: the officer's signature on `compute_abandonment_digest`."""
+
+    signature: Signature
 
 
 class VotedFlag(IntEnum):

@@ -99,7 +99,7 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
     click.echo()
     print_question_results(report.certificate.questions, report.result)
     warnings = text.list_warnings()
-    for warning in warnings:
+    for warning in (*text.describe_uncounted_deposits(), *warnings):
         click.echo(warning)
     click.echo(
         f"{'No other defect was found' if warnings else 'The record is valid'}: "

@@ -12,6 +12,7 @@ from ruvera.text.control_characters import remove_control_characters
 
 # A command's module is imported only when the command runs, which keeps start-up short.
 COMMANDS = {
+    "abandon": "ruvera.cli.abandon:abandon_group",
     "amend": "ruvera.cli.amend:amend_group",
     "certificate": "ruvera.cli.certificate:certify_result",
     "helpdesk": "ruvera.cli.helpdesk:helpdesk_group",

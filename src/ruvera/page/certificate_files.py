@@ -84,7 +84,8 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         navigation=navigation,
         translation_note=f"<p>{note}</p>" if text.translation.is_machine_translated else "",
         warning="\n".join(
-            f'<p class="warning">{escape(item)}</p>' for item in text.list_warnings()
+            f'<p class="warning">{escape(item)}</p>'
+            for item in (*text.describe_uncounted_deposits(), *text.list_warnings())
         ),
         questions="\n".join(
             _render_question(text, *item)

@@ -15,6 +15,7 @@ from ruvera.text.time_format import format_time, load_time_zone
 
 PERCENTAGE_DECIMAL_COUNT = 2
 _MAX_LISTED_SUBTOTALS = 20
+_MAX_LISTED_VOTERS = 100
 
 
 class CertificateText:
@@ -62,12 +63,20 @@ class CertificateText:
         subtotals = self.certificate.unverified_subtotals
         if not subtotals:
             return None
-        indexes = [str(item.ledger_index) for item in subtotals]
-        ellipsis = ["…"] if len(indexes) > _MAX_LISTED_SUBTOTALS else []
         return self.translate(
             "certificate.unverified",
             count=sum(item.ballot_count for item in subtotals),
-            entries=", ".join(indexes[:_MAX_LISTED_SUBTOTALS] + ellipsis),
+            entries=_join_indexes([item.ledger_index for item in subtotals], _MAX_LISTED_SUBTOTALS),
+        )
+
+    def describe_uncounted_deposits(self) -> list[str]:
+        """Return the line about deposits that are not in the result, if there are any."""
+        voters = [item.voter_index for item in self.certificate.uncounted_deposits]
+        text = _join_indexes(voters, _MAX_LISTED_VOTERS)
+        return (
+            [self.translate("certificate.uncounted", count=len(voters), voters=text)]
+            if voters
+            else []
         )
 
     def list_warnings(self) -> list[str]:
@@ -138,6 +147,15 @@ class CertificateText:
         }
         if certificate.is_officer_waived:
             lines_by_key["recoveries"].append(translate("certificate.officer_waived"))
+        if names := ", ".join(certificate.trustee_names):
+            lines_by_key["trustees"] = [
+                translate(
+                    "certificate.trustees.threshold",
+                    count=certificate.trustee_threshold,
+                    names=names,
+                ),
+                translate("certificate.trustees.ballots", count=certificate.set_ballot_count),
+            ]
         return [(translate(f"certificate.{key}"), lines) for key, lines in lines_by_key.items()]
 
     def describe_fingerprints(self) -> list[tuple[str, str]]:
@@ -171,3 +189,8 @@ class CertificateText:
 
     def _list_or_none(self, lines: Iterable[str]) -> list[str]:
         return list(lines) or [self.translate("certificate.none")]
+
+
+def _join_indexes(indexes: list[int], max_count: int) -> str:
+    ellipsis = ["…"] if len(indexes) > max_count else []
+    return ", ".join([*map(str, indexes[:max_count]), *ellipsis])

@@ -30,6 +30,7 @@ from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
 from ruvera.server import views
+from ruvera.server.abandonment_api import AbandonmentHandlers
 from ruvera.server.checkpoint_api import CheckpointHandlers
 from ruvera.server.downloads import (
     Download,
@@ -98,6 +99,7 @@ def create_application(
         CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
     )
     application.add_routes(MirrorHandlers(node, reader).list_routes())
+    application.add_routes(AbandonmentHandlers(node.deposits.abandonment, reader).list_routes())
     application.add_routes(TrusteeHandlers(node, reader).list_routes())
     return application
 

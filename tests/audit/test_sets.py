@@ -1,0 +1,103 @@
+"""The record and the certificate of an election with trustees."""
+
+import json
+from random import Random
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from ruvera.audit.verify import verify_record
+from ruvera.cli.main import main
+from ruvera.crypto.signing import SigningKey
+from ruvera.election.deposit_entries import DepositSummary
+from ruvera.election.electorate import Electorate
+from ruvera.errors import VerificationError
+from ruvera.page.certificate_files import write_certificate
+from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.protocol.evidence import decode_evidence
+from tests.support.amendments import append_amendment
+from tests.support.deposit_ballots import create_set_evidence, create_test_deposit
+from tests.support.deposit_ledgers import open_deposit_ledger
+from tests.support.records import RecordWriter
+
+REISSUED_KEY = SigningKey(Random(0).randbytes(32))
+
+
+def write_set_record(path, *, uses_old_code=False, change_subtotal=lambda _ledger, item: item):
+    """Count voters 0 to 10 in a set, and leave the deposits of voters 20 and 21 uncounted.
+
+    Voter 0 has a reissued code, and voter 10 a fallback deposit. The attesters verify nothing.
+    """
+    ledger = open_deposit_ledger(30)
+    election, key = ledger.election, ledger.state.election_key
+    append_amendment(ledger, "reissue", voter_index=0, public_key=REISSUED_KEY.public_key)
+    voter_keys = {} if uses_old_code else {0: REISSUED_KEY}
+    deposits = [
+        create_test_deposit(
+            election, key, voter, voter % 2, voter < 10, voter_key=voter_keys.get(voter)
+        )
+        for voter in range(11)
+    ]
+    summaries = [
+        DepositSummary(
+            voter,
+            ledger.state.amendments.get_granted_key(voter),
+            deposit.public.is_exclusive,
+            compute_deposit_digest(ledger.manifest.digest, deposit.public),
+        )
+        for voter, deposit in enumerate(deposits)
+    ]
+    ledger.append_entry(ledger.attest_deposits(summaries))
+    ledger.check_deposits()
+    open_set = ledger.open_set(has_statements=True)
+    assert len(ledger.record_deposits([3, 20, 21]).conflicts) == 1
+    electorate = None if uses_old_code else Electorate(election.roll, ledger.state.amendments)
+    subtotal, evidence = create_set_evidence(election, key, deposits, electorate=electorate)
+    completion = decode_evidence(evidence).completion
+    entry = ledger.attest_subtotal(change_subtotal(ledger, subtotal), completion=completion)
+    assert ledger.append_entry(entry).is_accepted
+    assert ledger.close_election().is_accepted
+    ledger.decrypt_total()
+    RecordWriter(ledger, {open_set.set_id: evidence}).write_directory(path)
+
+
+def test_certificate_names_the_trustees_and_every_uncounted_deposit(tmp_path):
+    write_set_record(tmp_path)
+    certificate = verify_record(tmp_path).certificate
+    assert (certificate.result.counts, certificate.set_ballot_count) == ((6, 5), 11)
+    write_certificate(certificate, tmp_path)
+    document = json.loads((tmp_path / "certificate.json").read_text())
+    assert document["uncounted_deposits"] == [
+        {"voter_index": voter, "reason": "waiting"} for voter in (20, 21)
+    ]
+    page = (tmp_path / "certificate.html").read_text().replace("\u2068", "").replace("\u2069", "")
+    result = CliRunner().invoke(main, ["verify", str(tmp_path)])
+    assert result.exit_code == 0 and "The record is valid" in result.output
+    for text in page, result.output:
+        assert "not counted: 2 (voter indexes 20, 21)" in text
+        assert "Any 3 of: trustee-0, trustee-1, trustee-2, trustee-3" in text
+
+
+def test_set_with_a_withdrawn_code_is_rejected(tmp_path):
+    write_set_record(tmp_path, uses_old_code=True)
+    with pytest.raises(VerificationError, match=r"evidence of ledger entry .* voter 0"):
+        verify_record(tmp_path)
+
+
+def test_attested_subtotal_that_differs_from_the_deposits_is_rejected(tmp_path):
+    def change_subtotal(ledger, subtotal):
+        forgery = ledger.create_subtotal_entry(subtotal.cluster_id, subtotal.voter_indexes, [11])
+        return replace(subtotal, ciphertexts=forgery.subtotal.ciphertexts)
+
+    write_set_record(tmp_path, change_subtotal=change_subtotal)
+    with pytest.raises(VerificationError, match="differ in ciphertexts"):
+        verify_record(tmp_path)
+
+
+def test_changed_conflict_in_a_verdict_is_named(tmp_path):
+    write_set_record(tmp_path)
+    path = tmp_path / "ledger.jsonl"
+    path.write_text(path.read_text().replace('"has_deposit"', '"barred"'))
+    with pytest.raises(VerificationError, match=r"voter 3: barred.* rules .*voter 3: has_deposit"):
+        verify_record(tmp_path)

@@ -1,0 +1,121 @@
+"""What the officer and the operator see of deposits, and how they abandon them."""
+
+import asyncio
+import shlex
+
+import pytest
+from click.testing import CliRunner
+
+from ruvera.api.officer_responses import ABANDONMENT_PATH, AbandonmentConsent
+from ruvera.cli.main import main
+from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
+from ruvera.client.api import ApiClient, ApiError
+from ruvera.client.electorate_queries import fetch_voted_flags
+from ruvera.election import entries
+from ruvera.election.amendments import AmendmentLog
+from ruvera.node.node import TallyNode
+from tests.server.support import TIMEOUT_S, Deployment, wait_until
+from tests.support.amendments import sign_next_amendment
+from tests.support.deposit_ledgers import DepositLedgerBuilder
+from tests.support.elections import OFFICER_KEY
+from tests.support.ledgers import add_statements, create_grace_tick
+
+
+class DepositDeployment(Deployment):
+    """One server whose four trustees never run. `nodes` has each of its incarnations."""
+
+    def __init__(self, directory):
+        super().__init__(directory, 1, trustee_count=4)
+        self.nodes = []
+        self.election_directory = directory / "election"
+
+    @property
+    def state(self):
+        return self.nodes[-1].context.state
+
+    def create_node(self, *arguments):
+        self.nodes.append(TallyNode(*arguments))
+        return self.nodes[-1]
+
+    async def commit_entry(self, entry, has_effect):
+        self.nodes[-1].context.replica.submit(entries.encode_entry(entry))
+        await wait_until(has_effect)
+
+    async def record_deposits(self, voters):
+        builder = DepositLedgerBuilder(self.election, ())
+        builder.state = self.state
+        entry = builder.attest_deposits(builder.create_summaries(voters, True))
+        await self.commit_entry(entry, lambda: self.state.deposits.waiting_count)
+
+    async def end_grace(self):
+        state, grace_s = self.state, self.manifest.grace_s
+        closes_at_ms = entries.convert_to_ms(state.closes_at_s)
+        for entry, has_effect in (
+            (entries.GraceStarted(closes_at_ms), lambda: state.grace_started_index),
+            (create_grace_tick(state, grace_s), lambda: state.has_used_grace),
+            (entries.GraceEnded(closes_at_ms + 1000 * grace_s), lambda: state.grace_ended_index),
+        ):
+            await self.commit_entry(add_statements(self.election, entry), has_effect)
+
+    async def run_command(self, arguments, stdin=None):
+        arguments = [*shlex.split(arguments), "--election", str(self.election_directory)]
+        return await asyncio.to_thread(CliRunner().invoke, main, arguments, stdin)
+
+
+@pytest.fixture
+async def deployment(tmp_path, monkeypatch):
+    deployment = DepositDeployment(tmp_path)
+    monkeypatch.setattr("ruvera.server.process.TallyNode", deployment.create_node)
+    monkeypatch.setattr("ruvera.node.deposits.abandonment.MIN_STALL_S", 0)
+    monkeypatch.setattr("ruvera.cli.abandon.load_officer_key", lambda *_: OFFICER_KEY)
+    try:
+        await deployment.open_election()
+        await deployment.record_deposits(range(2, 12))
+        yield deployment
+    finally:
+        await deployment.close()
+
+
+async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
+    async with ApiClient(deployment.manifest) as api:
+        assert await fetch_voted_flags(api, 13) == b"\0\0" + b"\2" * 10 + b"\0"
+        assert await fetch_voted_flags(api, 3, 2) == b"\2"
+    submission = AmendmentSubmission(
+        AmendmentLog(deployment.manifest),
+        lambda log: sign_next_amendment(log, "revoke", voter_index=2),
+    )
+    with pytest.raises(AmendmentRejectedError, match="has deposited a ballot"):
+        await submission.wait_for_commit(TIMEOUT_S, print)
+    output = (await deployment.run_command("status")).output
+    assert "Deposits: 0 counted; 10 waiting; awaited trustees: trustee-0, trustee-1," in output
+
+
+async def test_officer_abandons_the_deposits_only_after_the_grace(deployment):
+    result = await deployment.run_command("abandon officer --yes")
+    assert result.exit_code == 1 and "does not wait for the trustees" in result.output
+    await deployment.end_grace()
+    async with ApiClient(deployment.manifest) as api:
+        with pytest.raises(ApiError, match="consent is invalid"):
+            await api.fetch_json(ABANDONMENT_PATH, object, AbandonmentConsent(bytes(64)))
+    result = await deployment.run_command("abandon officer", "n\n")
+    assert result.exit_code == 1 and "10 deposited ballots will never be counted" in result.output
+    assert not deployment.state.deposits.is_abandoned
+    result = await deployment.run_command("abandon officer", "y\n")
+    assert "1 of 1 servers hold the consent" in result.output
+    await wait_until(lambda: deployment.state.is_total_final)
+    assert deployment.state.deposits.uncounted_count == 10
+
+
+async def test_operator_abandons_the_deposits_unless_the_consent_is_withdrawn(deployment):
+    options = deployment.options[0]
+    command = f"abandon operator --keys {options.key_directory} --data {options.data_directory}"
+    await deployment.end_grace()
+    await deployment.stop_server(0)
+    for option in "--yes", "--withdraw":
+        assert (await deployment.run_command(f"{command} {option}")).exit_code == 0
+    await deployment.start_server(0)
+    assert not deployment.nodes[-1].deposits.abandonment.has_consent
+    await deployment.stop_server(0)
+    assert "Consent recorded" in (await deployment.run_command(f"{command} --yes")).output
+    await deployment.start_server(0)
+    await wait_until(lambda: deployment.state.deposits.is_abandoned)
