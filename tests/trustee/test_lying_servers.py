@@ -223,12 +223,14 @@ def test_fork_without_a_recovery_stops_the_trustee(servers, trustee):
 
 
 def test_voter_of_a_dropped_set_is_refused_without_the_officer(servers, trustee):
-    servers.record_deposits(range(20, 30))
+    # A resumption that precedes the set permits nothing.
+    servers.recover_ledger(len(servers.ledger.log))
+    servers.ledger.resume_voting()
     size = len(servers.ledger.log)
-    set_id = run_set(servers, trustee, [0])
+    set_id = run_set(servers, trustee, [0, *range(20, 30)])
     restart_trustee(trustee)
     # A recovery after the grace pauses nothing, so the servers need no officer.
-    servers.truncate_ledger(size - 1)
+    servers.truncate_ledger(size)
     servers.record_deposits(range(11))
     servers.ledger.end_grace()
     servers.recover_ledger(len(servers.ledger.log))

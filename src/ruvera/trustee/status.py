@@ -41,10 +41,9 @@ def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
         sentences.append(f"Refused {sets}; tell the officer.")
     if status.awaited_trustees:
         sentences.append(f"Waiting for trustees: {', '.join(status.awaited_trustees)}.")
-    if mirror.problem:
-        sentences.append(
-            f"Not following the ledger ({mirror.reachable_server_count} of "
-            f"{manifest.server_count} servers are reachable): {mirror.problem}."
-        )
+    if not mirror.reachable_server_count:
+        sentences.append(f"None of the {manifest.server_count} servers is reachable.")
+    elif mirror.problem:
+        sentences.append(f"Not following the ledger: {mirror.problem}.")
     period = "Voting has ended" if status.has_grace_ended else "Voting has not ended"
     return " ".join([*sentences, f"{period}; keep this running."])

@@ -13,6 +13,7 @@ from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.election.trustee_identity import TrusteeIdentity
+from ruvera.ledger.awaited_trustees import list_awaited_trustees
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import Storage
 from ruvera.trustee.confirmed_sets import ConfirmedSets
@@ -84,7 +85,7 @@ class Trustee:
             open_set_count=len(open_sets),
             confirmed_set_count=len(self._sets.durable_ids),
             refused_set_count=sum(map(self._decisions.is_set_refused, open_sets)),
-            awaited_trustees=self._list_awaited_trustees(state),
+            awaited_trustees=tuple(list_awaited_trustees(state)),
             has_grace_ended=state.grace_ended_index is not None,
             is_complete=state.closed_index is not None,
             mirror=self.mirror.get_status(),
@@ -117,19 +118,3 @@ class Trustee:
                 task.cancel()
         copy.replace_deposits(())
         erase_stored_shares(self._context.storage)
-
-    def _list_awaited_trustees(self, state: ElectionState) -> tuple[str, ...]:
-        """Return the other trustees who owe a check of a deposit, or a confirmation of a set."""
-        deposits = state.deposits
-        return tuple(
-            trustee.name
-            for index, trustee in enumerate(self._context.manifest.trustees)
-            if index != self._context.index
-            and (
-                deposits.pending.count_unchecked(index)
-                or any(
-                    all(item.trustee != index for item in open_set.confirmations)
-                    for open_set in deposits.open_sets.values()
-                )
-            )
-        )
