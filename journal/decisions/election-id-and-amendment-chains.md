@@ -50,6 +50,8 @@ Restoration is now one rule: submit each stored amendment whose nonce the ledger
 **A wrong guess.** We first deleted every rule about additions. But a tag covers one ID. If computer A adds Eva as `X2` after a recovery, and B then restores `N1` and Eva as `N2`, the first is rejected for its
 voter index, and the second fits. So no addition is restored after a lost one. `amend add` also still compares names and addresses.
 
+A tag also cannot tell two persons with one ID apart, so an addition's nonce has [MACs of the name and the address](../reviews/vector-ballots-and-officer.md).
+
 A grant is 54 bytes longer in a frame at most. `restoration.py`, the legacy credentials, the search over recovery IDs and `former_indexes` are gone: the six modules for amendments went from 970 lines to 806.
 
 ## Tests
