@@ -26,7 +26,7 @@ We found no fault in the Python prover and verifier, or the TypeScript prover.
   the excess moved into `T0` or `T1`, `T1` chosen after the challenge, or the election's secret key. So were 3,738 pad proofs with a changed `A`, `D` or `M`, also with errors that cancel. Their honest variants verified.
 - **Hashes.** Each challenge covers the design's fields. The context covers the manifest, and so the constraints.
 - **`C_0` in a deal.** The coordinator compares it with `P - M`. Attesters and the verifier compare the draft's sum with the sum of `P - M`, and check the opening against it. A false `C_0` can only abort a cluster.
-- **Skipped checks.** An attester skips only a join that it verified as a gateway, byte for byte, and a process never changes its election key. Only the completeness check of `keys erase` and its kind reads a record without its proofs.
+- **Skipped checks.** An attester skips only a join that it verified as a gateway, byte for byte, and a process never changes its election key. Only `keys prove-result` and `keys erase` read a record without its ballots' proofs.
 - **Prepared values.** Each is taken once, and none is stored (read in both devices). In Chromium, a reload resent the same join, and a second tab with another choice sent a new commitment, proof and pad.
 
 ## Runs on three server processes
