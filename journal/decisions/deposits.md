@@ -17,6 +17,8 @@ proofs unless it has verified that join.
 
 The prototype's yes/no deposit for seven trustees had 1,255 bytes. Ours sends each share's digest, so that the public part can travel alone.
 
+With 8 servers and 4 trustees on three cores of one host, 23 members who voted one after another had their proofs after 2.04 to 2.14 s. The gateway's delay is 2 s of that.
+
 ## Decisions
 
 **Degree `k - 1`.** The first prototype needed `t` releases, so one lost trustee among the `t` who checked a set blocked it forever.
@@ -42,6 +44,9 @@ lobby can seat a ticket while its gateway requests an exclusive deposit.
 
 **`wrong_code` stays final after a deposit.** The ledger refuses to reissue a depositor's code, and skips a deposit under a replaced one. So `f + 1` such
 refusals show that the ballot can never count.
+
+**`closed` keeps a seat's exposure.** The first version dropped the seat without counting it. A recovery can reopen voting, and that device would then
+have made an exclusive deposit of a ballot that may be in a released sum.
 
 **The Python client does not deposit without storage.** The design allowed that, with the protection of a new device. The client already stops at a failed
 write, names the cause, and works with `MemoryStateStore`. Continuing silently would let a restarted exclusive device deal.

@@ -54,6 +54,9 @@ async def test_three_trustees_count_all_deposits_after_the_close(tmp_path, monke
             await cluster.wait_until_open()
             for voter_index in range(VOTER_COUNT):
                 await deposit_ballot(cluster, voter_index)
+            assert "is deposited" in run_ruvera(
+                tmp_path, "receipt --election election --voter 0", 1
+            )
             set_clock(time.time() + 3 * VOTING_PERIOD_S)
             command = "trustee run --election election --keys prepared/trustee-keys/{0} --data t{0}"
             trustees = [
