@@ -165,7 +165,7 @@ class Gateway:
                     self._admitted.advance_casts([cast])
             elif isinstance(frame, frames.Dissolve) and self._scheduler.should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
-            elif not isinstance(frame, frames.Deposit):
+            else:
                 if isinstance(frame, frames.Deal):
                     cast.dealt_cluster_id = frame.cluster_id
                 self._admitted.forward_reply(cast, frame, data)
