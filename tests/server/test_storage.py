@@ -119,6 +119,16 @@ def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
     assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)
 
 
+def test_deleted_value_is_in_no_file_after_closing(tmp_path, database):
+    value = Random(0).randbytes(20_000)
+    for operation in (Put(Table.EVIDENCE, b"key", value), DeleteRange(Table.EVIDENCE, b"a", b"z")):
+        database.stage([operation])
+        database.commit()
+    database.close()
+    content = b"".join(path.read_bytes() for path in tmp_path.iterdir())
+    assert not any(value[offset : offset + 32] in content for offset in range(0, len(value), 500))
+
+
 def test_directory_in_use_is_refused(tmp_path, database):
     with pytest.raises(InputError, match="in use by another process"):
         Database(tmp_path, DIGEST)

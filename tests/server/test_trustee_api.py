@@ -61,7 +61,10 @@ async def test_server_submits_no_entry_that_the_ledger_would_reject(deployment):
         (GraceEnded(0), "not_own_entry"),
         (SetConfirmed(2, bytes(32)), "not_own_entry"),
         (SetConfirmed(1, bytes(32)), "verification_failed"),
-        (sign_trustee_entry(deployment.manifest, key, SetConfirmed(1, bytes(32))), "cluster_not_open"),
+        (
+            sign_trustee_entry(deployment.manifest, key, SetConfirmed(1, bytes(32))),
+            "cluster_not_open",
+        ),
     ]:
         response = await post_body(deployment, messages.ENTRIES_PATH, encode_entry(entry))
         assert response.body == encode(messages.SubmissionReply(refusal))

@@ -117,9 +117,10 @@ class Database:
         # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
         # An automatic checkpoint hides its errors, so `commit` runs them. Each restart of the WAL
         # truncates it to journal_size_limit, so the file exceeds that only if its content does.
+        # With secure_delete, the erased shares of deposits do not remain in free pages.
         self._writer.executescript(
             "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA cache_spill = OFF;"
-            "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0;"
+            "PRAGMA journal_mode = WAL; PRAGMA wal_autocheckpoint = 0; PRAGMA secure_delete = ON;"
             f"PRAGMA journal_size_limit = {WAL_PAGE_LIMIT * _PAGE_BYTES};"
         )
         if version == 0:

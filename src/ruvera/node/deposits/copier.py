@@ -4,6 +4,7 @@ Nearly all deposits leave the ledger within a minute. Every server copies the fe
 survive while any one disk does, and no server must know who substitutes for a lost holder.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import islice
@@ -23,6 +24,8 @@ from ruvera.runtime import ConditionalTimer, call_periodically
 
 COPY_DELAY_S = ROUND_TIMEOUT_S
 SCAN_INTERVAL_S = 5 * PEER_TIMEOUT_S
+# An operator waits for `is_restored` before replacing another disk.
+RESTORE_SCAN_INTERVAL_S = PEER_TIMEOUT_S / 2
 # A scan reads the disk for at most this many deposits.
 MAX_SCANNED_COUNT = 2000
 # The wait after every server was asked for a deposit.
@@ -39,7 +42,7 @@ class _Search:
 
 
 class DepositCopier:
-    """Sends one request on each tick, for as many deposits as a holder verifies at once.
+    """Requests on each tick as many deposits as a holder verifies at once.
 
     `is_restored` becomes true once it has searched for every deposit that was waiting at its start.
     """
@@ -54,14 +57,18 @@ class DepositCopier:
         self._searches: dict[bytes, _Search] = {}
         self._is_erased = False
         self._timer = ConditionalTimer(
-            context.runtime, TICK_INTERVAL_S, self._send_request, lambda: bool(self._searches)
+            context.runtime, TICK_INTERVAL_S, self._send_requests, lambda: bool(self._searches)
         )
         context.runtime.subscribe(DepositCopyRequest, self._handle_request)
         context.runtime.subscribe(DepositCopies, self._handle_copies)
 
     def start(self) -> None:
-        """Start the timer."""
-        call_periodically(self._context.runtime, SCAN_INTERVAL_S, self._scan_deposits)
+        """Start the timers."""
+        runtime, scan_deposits = self._context.runtime, self._scan_deposits
+        call_periodically(runtime, SCAN_INTERVAL_S, scan_deposits)
+        ConditionalTimer(
+            runtime, RESTORE_SCAN_INTERVAL_S, scan_deposits, lambda: not self.is_restored
+        ).start()
 
     def fetch_deposits(self, deposits: Iterable[RecordedDeposit]) -> None:
         """Search for `deposits`, which this server lacks, before all others."""
@@ -103,19 +110,17 @@ class DepositCopier:
             yield from open_set.members
         yield from deposits.pending.iterate_deposits()
 
-    def _send_request(self) -> None:
+    def _send_requests(self) -> None:
         runtime, now_s = self._context.runtime, self._context.runtime.get_monotonic_s()
-        due_searches = [item for item in self._searches.values() if item.due_s <= now_s]
-        if not due_searches:
-            return
-        server = self._select_server(due_searches[0])
-        matching = (item for item in due_searches if self._is_candidate(item, server))
-        searches = list(islice(matching, self._batch_size))
-        for search in searches:
+        due_searches = (item for item in self._searches.values() if item.due_s <= now_s)
+        digests_by_server: defaultdict[int, list[bytes]] = defaultdict(list)
+        for search in islice(due_searches, self._batch_size):
+            digests_by_server[self._select_server(search)].append(search.deposit.digest)
             search.attempt_count += 1
             is_last = search.attempt_count % self._count_attempts(search) == 0
             search.due_s = now_s + (SEARCH_INTERVAL_S if is_last else PEER_TIMEOUT_S / 2)
-        runtime.send(server, DepositCopyRequest(tuple(item.deposit.digest for item in searches)))
+        for server, digests in digests_by_server.items():
+            runtime.send(server, DepositCopyRequest(tuple(digests)))
 
     def _select_server(self, search: _Search) -> int:
         """Return each of the holders in turn, and then each server."""
@@ -125,11 +130,6 @@ class DepositCopier:
         if attempt_index < len(holders):
             return holders[offset % len(holders)]
         return offset % context.manifest.server_count
-
-    def _is_candidate(self, search: _Search, server: int) -> bool:
-        """Any holder serves the first attempt, so that deposits of many entries share a request."""
-        is_first_holder = not search.attempt_count and server in search.deposit.holders
-        return is_first_holder or self._select_server(search) == server
 
     def _count_attempts(self, search: _Search) -> int:
         return len(search.deposit.holders) + self._context.manifest.server_count

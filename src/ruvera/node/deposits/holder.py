@@ -18,7 +18,7 @@ from ruvera.protocol.frames import Deposit
 
 BATCH_INTERVAL_S = PEER_TIMEOUT_S / 4
 # An attested deposit is kept until the result, since its entry may commit at any time. So each
-# sender may store only this many full batches in QUOTA_WINDOW_S that the ledger does not record.
+# sender may store only this many full batches in QUOTA_WINDOW_S that no entry names.
 MAX_UNRECORDED_BATCH_COUNT = 100
 QUOTA_WINDOW_S = CAST_DEADLINE_S
 
@@ -74,11 +74,9 @@ class DepositHolder:
                 f"from the last {QUOTA_WINDOW_S:.0f} s"
             )
 
-    def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
-        if not isinstance(entry, DepositsRecorded):
-            return
-        for summary in entry.deposits:
-            recorded = self._context.state.deposits.get_deposit(summary.voter_index)
-            if recorded is not None:
-                for times_s in self._arrival_times_s.values():
-                    times_s.pop(recorded.digest, None)
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        """A skipped deposit also frees its quota: a peer cluster has often counted its voter."""
+        if isinstance(entry, DepositsRecorded) and verdict.is_accepted:
+            for times_s in filter(None, self._arrival_times_s.values()):
+                for summary in entry.deposits:
+                    times_s.pop(summary.digest, None)

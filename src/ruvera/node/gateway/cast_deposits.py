@@ -2,8 +2,9 @@
 
     NONE -> QUEUED -> REQUESTED -> SUBMITTED -> PROVEN
 
-A cast that only a set can count skips QUEUED. Any state is followed by PROVEN once the ledger has a
-deposit of the voter, whichever device or gateway made it.
+A cast that only a set can count, or that has sent a deposit, skips QUEUED.
+Any state is followed by PROVEN once the ledger has a deposit of the voter, whichever device or
+gateway made it.
 """
 
 from collections.abc import Callable, Iterable
@@ -99,8 +100,9 @@ class CastDeposits:
         self._send_proof(deposit)
         if deposit.state is DepositState.PROVEN:
             return
-        if cast.hello.deposit_kind is not None or not self.may_take_seat(cast):
-            self._send_request(deposit, deposit.is_exclusive or self._is_exclusive_due(cast))
+        is_urgent = cast.hello.deposit_kind is not None or not self.may_take_seat(cast)
+        if is_urgent and not self._context.state.is_voting_paused:
+            self._send_request(deposit)
             return
         due_s = cast.started_s + REQUEST_DELAY_S
         if self._clock.period is frames.Period.GRACE:
@@ -227,23 +229,24 @@ class CastDeposits:
             if not self._bucket.take_token():
                 return
             deposit = next(iter(self._queue))
-            self._send_request(deposit, self._is_exclusive_due(deposit.cast))
+            self._send_request(deposit)
             self._on_change(deposit.cast)
 
     def _handle_lobby_request(self, _sender: int, message: RequestExclusiveDeposit) -> None:
         deposit = self._deposits.get(message.voter_index, {}).get(message.join_id)
         is_unasked = deposit and deposit.state in (DepositState.NONE, DepositState.QUEUED)
         if deposit and is_unasked and self._may_be_exclusive(deposit.cast):
-            self._send_request(deposit, is_exclusive=True)
+            self._send_request(deposit, has_lobby_request=True)
             self._on_change(deposit.cast)
 
-    def _send_request(self, deposit: _Deposit, is_exclusive: bool) -> None:
+    def _send_request(self, deposit: _Deposit, has_lobby_request: bool = False) -> None:
         cast, state = deposit.cast, self._context.state
         granted_key = state.amendments.get_granted_key(cast.voter_index)
-        if state.deposits.is_barred(cast.voter_index, granted_key):
-            # Only a peer cluster can count this voter.
-            self._set_state(deposit, DepositState.NONE, is_exclusive=False)
+        if state.grace_ended_index or state.deposits.is_barred(cast.voter_index, granted_key):
+            # The ledger would not record the deposit.
+            self._set_state(deposit, DepositState.NONE, deposit.is_exclusive)
             return
+        is_exclusive = has_lobby_request or deposit.is_exclusive or self._is_exclusive_due(cast)
         self.request_count += 1
         self._set_state(deposit, DepositState.REQUESTED, is_exclusive)
         cast.session.send_frame(encode(frames.DepositRequest(is_exclusive)))
