@@ -7,6 +7,7 @@ from math import inf
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from tests.independent.ballot_checks import check_ballots
 from tests.independent.cluster_checks import CLUSTER_CHECKS, list_released_clusters
 from tests.independent.key_checks import KEY_CHECKS
 from tests.independent.public_record import (
@@ -406,6 +407,7 @@ CHECKS = (
     check_amendments,
     check_recovery,
     check_resumption,
+    check_ballots,
     check_outcomes,
     check_rollback_reports,
     *TIME_CHECKS,

@@ -286,11 +286,11 @@ class Election:
         else:
             await self.run_command(*export)
         lines = (self.directory / "record" / "evidence.jsonl").read_bytes().splitlines()
-        self.history.lost_evidence = {
-            bytes.fromhex(item["cluster_id"])
+        self.history.evidence = evidence = {
+            bytes.fromhex(item["cluster_id"]): b64decode(item["evidence"])
             for item in map(json.loads, lines)
-            if not item["evidence"]
         }
+        self.history.lost_evidence = {key for key, item in evidence.items() if not item}
         status = LOST_EVIDENCE_EXIT_STATUS if self.history.lost_evidence else 0
         self.history.verify_output = await self.run_command(
             "verify", "record", expected_status=status

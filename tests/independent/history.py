@@ -63,7 +63,7 @@ class History(Struct):
     """The input of every check. `ledgers` holds each honest server's (payload, verdict) pairs.
 
     `destroyed_evidence` has the rolled-back servers for each cluster ID of which they had the only
-    copies. `lost_evidence` has the cluster IDs whose evidence the exported record lacks.
+    copies. `evidence` is the exported one, and `lost_evidence` has the cluster IDs without any.
     `dropped_ledger` is the ledger before a recovery from the older log rows in `restored_logs`.
     `earlier_live_times_s` are the times of that ledger's responses.
     """
@@ -80,6 +80,7 @@ class History(Struct):
     malicious_servers: set[int] = set()
     faults: list[tuple[float, str]] = []
     destroyed_evidence: dict[bytes, list[int]] = {}
+    evidence: dict[bytes, bytes] = {}
     lost_evidence: set[bytes] = set()
     dropped_ledger: list[tuple[bytes, bytes]] = []
     restored_logs: list[bytes] = []

@@ -1,6 +1,7 @@
 """Checks of the key generation and the decryption. Like `checks`, they import no product code."""
 
 from contextlib import suppress
+from functools import cache
 from itertools import count
 from math import prod
 
@@ -29,10 +30,13 @@ def sum_products(terms):
     )
 
 
-def derive_value_generator():
+@cache
+def derive_generator(index):
+    """Return `G_index`."""
+    fields = ("value-generator",) if index == 1 else ("slot-generator", index)
     for counter in count():
         with suppress(ValueError):
-            return PublicKey(b"\2" + hash_fields("value-generator", counter))
+            return PublicKey(b"\2" + hash_fields(*fields, counter))
 
 
 def is_key_proof_valid(record, domain, server, pairs, proof):
@@ -107,7 +111,7 @@ def check_decryption(history, record):
             yield f"the total has {len(commitments)} slots, expected {len(counts)}"
         for slot, commitment in enumerate(commitments):
             terms = [(weights[position], points[slot]) for position, points in shares.items()]
-            if sum_products([(counts[slot], derive_value_generator()), *terms]) != commitment:
+            if sum_products([(counts[slot], derive_generator(1)), *terms]) != commitment:
                 yield f"slot {slot} does not decrypt to {counts[slot]}"
 
 

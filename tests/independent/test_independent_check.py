@@ -175,6 +175,12 @@ def generate_corruptions(history):
     yield "holders", "only 1 holders", one_holder
     yield "holders", "one region", one_holder
     cluster_id = record.list_accepted("subtotal_committed")[0].fields[0][0]
+    yield "ballots", "not that of its evidence", small_subtotal
+    draft, completion = map(msgpack.decode, msgpack.decode(history.evidence[cluster_id]))
+    draft[3][0][1] = draft[3][1][1]  # The first dealer has the second one's ballot.
+    evidence = msgpack.encode([msgpack.encode(draft), msgpack.encode(completion)])
+    for text in ("validity proof", "pad proof", "does not open"):
+        yield "ballots", text, replace(history, evidence={cluster_id: evidence})
     yield "evidence", "lost: True, destroyed: False", replace(history, lost_evidence={cluster_id})
     destroyed = replace(history, destroyed_evidence={cluster_id: []})
     yield "evidence", "lost: False, destroyed: True", destroyed
