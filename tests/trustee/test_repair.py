@@ -121,6 +121,18 @@ def test_start_waits_for_the_mirror_if_the_network_returns_late(election, mirror
     assert election.get_state().ballot_count == BALLOT_COUNT
 
 
+def test_offer_outlasts_a_disconnection_of_all_servers(election, mirror):
+    snapshot = Snapshot(election)
+    cast_ballots(election)
+    snapshot.restore_servers(with_keys=True)
+    start_servers(election)
+    election.world.run_for(7)
+    assert "a mirror has shown" in election.list_honest_nodes()[0].describe_blockers()[0]
+    disconnect_servers(election, mirror, 70)
+    election.wait_until_open(120)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
 def test_empty_servers_wait_for_a_mirror_before_they_discard_commits(election, mirror):
     cast_ballots(election)
     crash_servers(election)

@@ -4,6 +4,8 @@ A mirror has no key, so anyone can act as one. Its offer is therefore never stor
 all mirrors share one timeout, and only certified entries extend that timeout.
 """
 
+from math import inf
+
 from ruvera.consensus.branches import is_superseded, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import ProvedCommit
@@ -27,7 +29,7 @@ class MirrorOffers:
         self._peer_offers = peer_offers
         self._tokens = set(context.store.read_mirror_tokens())
         self._answered_tokens: set[bytes] = set()
-        self._heard_servers = {context.server_index}
+        self._peer_times_s: dict[int, float] = {}
         self._deadline_s = self._reconnection_deadline_s = 0.0
         # The highest commit of each history that no other offered history extends.
         self._commits: dict[frozenset[bytes], ProvedCommit] = {}
@@ -66,14 +68,20 @@ class MirrorOffers:
         self._deadline_s = self._context.clock.get_time_s() + MIRROR_WAIT_S
 
     def record_peer(self, peer: int) -> None:
-        """Extend the wait at the first message of each peer, until a quorum has been heard.
+        """Record a message of `peer`, and wait again if it returns while no quorum is heard.
 
-        Before that, this machine may have had no network, and then no mirror could answer.
+        This machine may have had no network, and then no mirror could reach it either.
         """
-        servers = self._heard_servers
-        if peer not in servers and len(servers) < self._context.manifest.quorum:
-            servers.add(peer)
-            self._reconnection_deadline_s = self._context.clock.get_time_s() + RECONNECTION_WAIT_S
+        if self._context.is_ready:
+            return
+        now_s, times_s = self._context.clock.get_time_s(), self._peer_times_s
+        oldest_s = now_s - RECONNECTION_WAIT_S
+        if times_s.get(peer, -inf) < oldest_s:
+            heard_count = 1 + sum(time_s >= oldest_s for time_s in times_s.values())
+            if heard_count < self._context.manifest.quorum:
+                self._reconnection_deadline_s = now_s + RECONNECTION_WAIT_S
+                self._stalled_poll_count = 0.0
+        times_s[peer] = now_s
 
     def register_token(self, token: bytes) -> None:
         """Store that the mirror with `token` exists, so that each later start waits for it."""
