@@ -25,6 +25,7 @@ from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.omission_watch import OmissionWatch
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.standing_lobby import StandingLobby
 from ruvera.node.mirror_service import MirrorService
 from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
@@ -65,8 +66,10 @@ class TallyNode:
         self.gateway = Gateway(
             context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
         )
-        self.lobby = Lobby(
-            context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded
+        self.lobby = (
+            StandingLobby(context, placement, self.clock)
+            if manifest.trustees
+            else Lobby(context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded)
         )
         self.coordinator = Coordinator(
             context,

@@ -73,7 +73,7 @@ async def run_device(
     lateness_s = time.time() - start_s - row.arrival_s
     with suppress(DeviceVanishedError):
         cast = client.cast(parse_choice(row.choice))
-        result = await _run_until_departure(cast, link, row.leave_after_s)
+        result = await run_until_departure(cast, link, row.leave_after_s)
     await client.close()
     has_vanished, return_s = result is None, None
     has_left_late = row.vanish_at is None and (row.leave_after_s or 0) >= (
@@ -119,7 +119,7 @@ async def run_device(
     )
 
 
-async def _run_until_departure(
+async def run_until_departure(
     cast: Coroutine[None, None, CastResult], link: DeviceLink, leave_after_s: float | None
 ) -> CastResult | None:
     """Return the result of `cast`, or go silent and return None after `leave_after_s`."""

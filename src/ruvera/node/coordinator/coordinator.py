@@ -13,7 +13,14 @@ from ruvera.node.coordinator.claims import TicketClaims
 from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Certifying, Dissolving, Releasing
-from ruvera.node.coordinator.messages import AttachMember, ForwardReply, StandbyRoster
+from ruvera.node.coordinator.join_attestations import attest_joins
+from ruvera.node.coordinator.messages import (
+    AttachMember,
+    AttestJoins,
+    ForwardReply,
+    JoinsAttested,
+    StandbyRoster,
+)
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster, Standby
@@ -83,6 +90,8 @@ class Coordinator:
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
         context.runtime.subscribe(EvidenceStored, self._handle_stored)
+        context.runtime.subscribe(AttestJoins, partial(attest_joins, context))
+        context.runtime.subscribe(JoinsAttested, self._handle_attestation)
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
         context.machine.subscribe(self._handle_exposure_proof, ExposureProved)
 
@@ -124,7 +133,7 @@ class Coordinator:
         if is_known or not self._is_responsible(cluster_id):
             return
         # A roster that another has overtaken cannot finish, and may not even dissolve.
-        unavailable = tuple(voter for voter in voters if not context.state.is_free(voter))
+        unavailable = tuple(context.state.list_unavailable_voters(voters))
         quorum = compute_confirmation_quorum(len(voters))
         if len(voters) - len(unavailable) < quorum:
             context.runtime.send(lobby, CancelRoster(message.nonce, unavailable))
@@ -148,6 +157,13 @@ class Coordinator:
             cluster_round.attach_member(sender, message)
         else:
             self._early_attaches[sender].append(message)
+
+    def _handle_attestation(self, sender: int, message: JoinsAttested) -> None:
+        cluster_round = self.rounds.get(message.cluster_id)
+        stage = cluster_round and cluster_round.stage
+        if isinstance(stage, CollectingDeals) and stage.attestations and stage.opening is None:
+            stage.attestations.add_attestation(sender, message.signature)
+            stage.advance()
 
     def _handle_stored(self, sender: int, message: EvidenceStored) -> None:
         if not self._is_responsible(message.cluster_id):

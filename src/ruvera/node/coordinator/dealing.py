@@ -3,11 +3,14 @@
 from collections.abc import Mapping
 from math import inf
 
+from ruvera.election.checkpoint import ServerSignature
 from ruvera.election.entries import ClusterOpened, ExposureProved, encode_entry
 from ruvera.election.exposure import is_balanced
 from ruvera.election.limits import compute_confirmation_quorum, compute_holder_count
 from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
+from ruvera.node.coordinator.join_attestations import JoinAttestations
+from ruvera.node.coordinator.messages import AttestJoins
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
 from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
@@ -82,16 +85,23 @@ class CollectingDeals(RoundStage):
         self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
         self._holders = (own_index, *cluster_round.placement.select_first_holders(other_count))
+        self._lobby, self._nonce = lobby, message.nonce
+        self._submitter = RetryingSubmitter(context)
+        self._proof: ExposureProved | None = None
+        # With trustees, the opening exists once its attestations have arrived.
+        self.opening: bytes | None = None
+        self.attestations: JoinAttestations | None = None
+        if context.manifest.trustees:
+            return
         voters = tuple(
             voter for voter, item in self._tickets.items() if is_ticket_current(context.state, item)
         )
-        entry = ClusterOpened(cluster_round.cluster_id, own_index, voters, self._holders, lobby)
-        self.opening = encode_entry(sign_entry(context, entry))
-        self._submitter = RetryingSubmitter(context)
-        self._proof: ExposureProved | None = None
+        self._build_opening(voters)
         if context.state.needs_roster_proof(voters):
             members = tuple(header.voter_index for header in deals.headers)
-            self._proof = ExposureProved(entry.cluster_id, members, cluster_round.roster, b"")
+            self._proof = ExposureProved(
+                cluster_round.cluster_id, members, cluster_round.roster, b""
+            )
 
     @property
     def standbys(self) -> tuple[int, ...]:
@@ -116,7 +126,10 @@ class CollectingDeals(RoundStage):
     def advance(self) -> None:
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
-            self._submitter.submit_if_due(self.opening)
+            if self.opening is None:
+                self._collect_attestations()
+            if self.opening is not None:
+                self._submitter.submit_if_due(self.opening)
             self._submit_proof()
             return
         age_s = self.get_age_s()
@@ -140,6 +153,41 @@ class CollectingDeals(RoundStage):
             self.round.enter_stage(Dissolving(self.round))
         elif is_overdue and self.has_companions() and not self._dissolve_request:
             self._request_dissolve()
+
+    def _collect_attestations(self) -> None:
+        """Build the opening from f + 1 attestations. An amendment restarts their collection."""
+        context, cluster_id = self.round.context, self.round.cluster_id
+        voters = tuple(voter for voter in self._tickets if self._has_current_key(voter))
+        if self.attestations is None or self.attestations.request.voter_indexes != voters:
+            request = AttestJoins(self._nonce, tuple(self._deals.headers), voters)
+            self.attestations = JoinAttestations(context, self.round.placement, cluster_id, request)
+        if quorum := self.attestations.get_quorum():
+            self._build_opening(voters, self.attestations.granted_keys, quorum)
+        else:
+            self.attestations.request_if_due()
+
+    def _build_opening(
+        self,
+        voters: tuple[int, ...],
+        granted_keys: tuple[bytes, ...] = (),
+        attestations: tuple[ServerSignature, ...] = (),
+    ) -> None:
+        context, cluster_id = self.round.context, self.round.cluster_id
+        entry = ClusterOpened(
+            cluster_id,
+            self._holders[0],
+            voters,
+            self._holders,
+            self._lobby,
+            granted_keys=granted_keys,
+            attestations=attestations,
+        )
+        self.opening = encode_entry(sign_entry(context, entry))
+
+    def _has_current_key(self, voter: int) -> bool:
+        ticket = self._tickets[voter]
+        signature = ticket.join.header.signature
+        return not self.round.context.electorate.is_superseded(voter, ticket.join_id, signature)
 
     def _submit_proof(self) -> None:
         """Let the proof commit with the opening. `Confirming` repeats a lost submission."""
@@ -204,11 +252,8 @@ class CollectingDeals(RoundStage):
         context, exposure_counts = self.round.context, {}
         for voter, ticket in self._tickets.items():
             position, header = self._deals.positions[voter], ticket.join.header
-            if (
-                voter in reserved_voters
-                and position in self._deals.deals
-                and not context.electorate.is_superseded(voter, ticket.join_id, header.signature)
-            ):
+            is_dealer = position in self._deals.deals
+            if voter in reserved_voters and is_dealer and self._has_current_key(voter):
                 exposure_counts[position] = context.state.get_exposure_count(
                     voter, header.exposure_count
                 )

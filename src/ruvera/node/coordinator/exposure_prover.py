@@ -31,7 +31,7 @@ class ExposureProver:
         """Submit the proof if an abort would miss its voters, or count a voter outside them."""
         state = self._context.state
         cluster = state.open_clusters.get(self._cluster_id)
-        if cluster is None or cluster.is_set_proved:
+        if cluster is None or cluster.is_set_proved or self._context.manifest.trustees:
             return
         if self._certificate is None:
             is_covered = state.is_exposure_covered(self._cluster_id)

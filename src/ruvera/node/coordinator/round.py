@@ -69,7 +69,9 @@ class RoundStage:
         return self.has_companions() or (is_abort_useful and cluster_age_s >= ROUND_TIMEOUT_S)
 
     def has_companions(self) -> bool:
-        """Return whether the members would soon find another cluster."""
+        """Return whether the members would soon find another cluster, or can deposit."""
+        if self.round.context.manifest.trustees:
+            return True
         ballot_count = self.round.context.state.ballot_count
         # The ballots of a burst that has ended promise no companions.
         has_traffic = self.round.placement.traffic.get_voter_rate() > 0
@@ -217,6 +219,11 @@ class Round:
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
                 self.context.liveness.probe_server(next(reversed(self._routes[voter])))
+        if not self.context.manifest.trustees:  # With trustees, an abort needs no request.
+            self._request_abort_if_due(cluster_age_s)
+        self.stage.advance()
+
+    def _request_abort_if_due(self, cluster_age_s: float) -> None:
         if self.context.state.is_grace_blocked:
             self._started_s = self.clock.get_time_s()
         is_abort_useful = self.placement.companions.is_abort_useful(self.cluster_id)
@@ -224,7 +231,6 @@ class Round:
         is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled(cluster_age_s)
         if is_overdue and self.cluster_id not in self.context.state.abort_requests:
             self._abort_submitter.submit_if_due(self._abort_request)
-        self.stage.advance()
 
     def send_request(self, voter: int) -> None:
         """Send `voter` its pending request of the current stage."""

@@ -22,6 +22,8 @@ COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
 # After the closing time, the reserve waits for the members of a stalled cluster. Without a reserve,
 # the coordinator is replaced instead.
 GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2
+# With trustees, a successor can then still dissolve the cluster before its abort at 20 s.
+STANDING_COORDINATOR_TIMEOUT_S = timing.DEVICE_TIMEOUT_S + 2 * timing.PEER_TIMEOUT_S
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
 ADOPTION_INTERVAL_PER_VOTER_S = timing.DEVICE_TIMEOUT_S
 MAX_RECENT_ADOPTIONS_PER_SERVER = 200
@@ -148,6 +150,8 @@ class Supervisor:
         live_servers = set(replica.live_servers)
         is_past_close = self._election_clock.get_time_until_close_s() <= 0
         epoch_timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else COORDINATOR_TIMEOUT_S
+        if has_trustees := bool(self._context.manifest.trustees):
+            epoch_timeout_s = STANDING_COORDINATOR_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
             if cluster_id in self._submitted_s:
                 continue
@@ -160,7 +164,7 @@ class Supervisor:
                 is_overdue = age_s >= timing.DEVICE_TIMEOUT_S
             is_awaited = is_past_close and self._companions.is_abort_useful(cluster_id)
             timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_awaited else CLUSTER_TIMEOUT_S
-            if not is_aborting and (
+            if not (is_aborting or has_trustees) and (
                 age_s >= timeout_s or self._roster_check.is_invented(cluster_id, age_s)
             ):
                 self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))

@@ -15,7 +15,10 @@ CLOSING_ABORT_AGE_S = timing.ROUND_TIMEOUT_S
 
 
 class AbortConsent:
-    """Endorses a requested abort only once the cluster has had the time to commit."""
+    """Endorses a requested abort only once the cluster has had the time to commit.
+
+    With trustees, the exposed members can deposit, so an abort needs no request.
+    """
 
     def __init__(self, context: NodeContext, exchange: StatementExchange) -> None:
         self._context = context
@@ -37,6 +40,11 @@ class AbortConsent:
                 yield StatementDraft(
                     ClusterAborted(cluster_id, None, *voters), age_s >= MIN_ABORT_AGE_S
                 )
+            elif context.manifest.trustees:
+                # Nearly every cluster ends sooner, and so costs no digest.
+                if now_s - min(start_times_s.values()) >= MIN_ABORT_AGE_S / 2:
+                    entry = ClusterAborted(cluster_id, None, (), ())
+                    yield StatementDraft(entry, age_s >= MIN_ABORT_AGE_S)
             elif state.grace_ended_index is not None:
                 entry = ClusterAborted(cluster_id, None, (), ())
                 yield StatementDraft(entry, age_s >= CLOSING_ABORT_AGE_S)

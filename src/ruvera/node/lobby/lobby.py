@@ -18,6 +18,7 @@ from ruvera.node.lobby.lapse_watch import LapseWatch
 from ruvera.node.lobby.messages import (
     CancelRoster,
     HandOverLapses,
+    LobbyWaitReason,
     SubmitTickets,
     Ticket,
     TicketsDiscarded,
@@ -25,7 +26,7 @@ from ruvera.node.lobby.messages import (
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.roster_builder import RosterBuilder
 from ruvera.node.lobby.roster_sender import RosterSender
-from ruvera.node.lobby.rule import SLOW_HOLD_FACTOR, LobbyWaitReason
+from ruvera.node.lobby.rule import SLOW_HOLD_FACTOR
 from ruvera.node.lobby.rule_driver import RuleDriver
 from ruvera.node.lobby.seating import (
     WaitingVoter,

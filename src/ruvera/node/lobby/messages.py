@@ -1,10 +1,23 @@
-"""Messages to and from a lobby."""
+"""Messages to and from a lobby, and the reasons that it reports."""
 
+from enum import Enum
 from typing import Annotated
 
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
 from ruvera.protocol.frames import Join, PresenceProof
 from ruvera.serialization import Bytes32, Index, Record
+
+
+class LobbyWaitReason(Enum):
+    """Why a lobby does not seat all of its voters."""
+
+    TOO_FEW_VOTERS = "too_few_voters"
+    TOO_FEW_UNEXPOSED = "too_few_unexposed"
+    RECENT_ARRIVAL = "recent_arrival"
+    BEFORE_CLOSE = "before_close"
+    OPEN_CLUSTER = "open_cluster"
+    SILENT_DEVICES = "silent_devices"
+    LEDGER_DOWN = "ledger_down"
 
 
 class Ticket(Record, frozen=True):

@@ -169,6 +169,24 @@ class Placement:
         """Return a random server of this region that takes roles."""
         return self._context.runtime.rng.choice(self._get_workers(self._own_region))
 
+    def select_nearest_servers(self, count: int, excluded: Collection[int]) -> list[int]:
+        """Return up to `count` other live servers at random: of this region, then the nearest."""
+        context = self._context
+        avoided = {context.runtime.server_index, *excluded}
+        unreachable = context.liveness.unreachable_servers
+        servers = [item for item in self._get_workers(self._own_region) if item not in avoided]
+        if len(servers) >= count and not unreachable:
+            return context.runtime.rng.sample(servers, count)
+        return sorted(
+            (server for server in context.replica.live_servers if server not in avoided),
+            key=lambda server: (
+                server in unreachable,
+                self._regions[server] != self._own_region,
+                self._regions[server] != context.connectivity.nearest_region,
+                context.runtime.rng.random(),
+            ),
+        )[:count]
+
     def select_first_holders(self, count: int) -> list[int]:
         """Return up to `count` holders, besides this server, for a cluster that it opens.
 

@@ -1,10 +1,10 @@
 """When the root lobby seats its voters: the five lines of docs/lobby-and-close.md, without I/O."""
 
 from dataclasses import dataclass
-from enum import Enum
 from math import ceil, inf
 
 from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.node.lobby.messages import LobbyWaitReason
 from ruvera.node.timing import (
     ARRIVAL_SPREAD_S,
     CAST_DEADLINE_S,
@@ -25,18 +25,6 @@ SLOW_HOLD_FACTOR = 2 * HOLD_FACTOR
 MAX_TICKET_HOLD_S = CAST_DEADLINE_S / 2
 # A hold leaves enough of the grace to repeat a cluster that dissolves.
 MAX_GRACE_SHARE = 1 / 4
-
-
-class LobbyWaitReason(Enum):
-    """Why a lobby does not seat all of its voters."""
-
-    TOO_FEW_VOTERS = "too_few_voters"
-    TOO_FEW_UNEXPOSED = "too_few_unexposed"
-    RECENT_ARRIVAL = "recent_arrival"
-    BEFORE_CLOSE = "before_close"
-    OPEN_CLUSTER = "open_cluster"
-    SILENT_DEVICES = "silent_devices"
-    LEDGER_DOWN = "ledger_down"
 
 
 @dataclass(slots=True)

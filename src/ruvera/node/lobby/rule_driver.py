@@ -12,8 +12,9 @@ from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.fault_watch import FaultWatch
 from ruvera.node.lobby.lapse_watch import LapseWatch
+from ruvera.node.lobby.messages import LobbyWaitReason
 from ruvera.node.lobby.roster_builder import RosterBuilder
-from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
+from ruvera.node.lobby.rule import SeatingRule
 from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.lobby.traffic import TrafficMeter

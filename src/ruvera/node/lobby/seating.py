@@ -82,8 +82,13 @@ class SeatingPolicy:
 
 def list_slow_voters(voters: list[WaitingVoter], is_surging: bool) -> list[WaitingVoter]:
     """Return those of `voters` whose stated response time would delay their clustermates."""
+    return [voter for voter in voters if is_slow_ticket(voter.ticket, is_surging)]
+
+
+def is_slow_ticket(ticket: Ticket, is_surging: bool) -> bool:
+    """Return whether the stated response time of `ticket` would delay its clustermates."""
     limit_ms = 1000 * SLOW_RESPONSE_TIME_S * (SURGE_RESPONSE_TIME_FACTOR if is_surging else 1)
-    return [voter for voter in voters if voter.ticket.response_time_ms >= limit_ms]
+    return ticket.response_time_ms >= limit_ms
 
 
 def batch_slow_voters(
