@@ -9,6 +9,7 @@ from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.lobby.rule import HOLD_FACTOR, SLOW_HOLD_FACTOR, SeatingRule
 from ruvera.node.timing import QUIET_PERIOD_S
 from tests.simulation.election import SimulatedElection
+from tests.simulation.standing_election import StandingElection
 
 
 @pytest.fixture
@@ -43,5 +44,14 @@ def election(server_count: int, grace_s: float) -> Iterator[SimulatedElection]:
     """An open election. The environment variable SCENARIO_SEED selects other random timings."""
     seed = int(os.environ.get("SCENARIO_SEED", "0"))
     with SimulatedElection(seed, server_count, grace_s=grace_s) as election:
+        election.wait_until_open()
+        yield election
+
+
+@pytest.fixture
+def standing_election(server_count: int, grace_s: float) -> Iterator[StandingElection]:
+    """An open election with four trustees."""
+    seed = int(os.environ.get("SCENARIO_SEED", "0"))
+    with StandingElection(seed, server_count, grace_s=grace_s) as election:
         election.wait_until_open()
         yield election

@@ -10,7 +10,7 @@ from random import Random
 from typing import Any
 
 from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
+from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
@@ -25,6 +25,7 @@ from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.protocol.outcome import CastResult, Outcome
 from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.behaviors import DEVICE_CLASSES
+from ruvera.simulator.device_runner import run_until_departure
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.workload import TraceChoice, TraceRow, format_choice, parse_choice
 from tests.simulation.device_socket import DeviceSocket, Frame
@@ -62,6 +63,7 @@ class SimulatedDevice:
     key_wait_s: float = 0.0
     has_vanished: bool = False
     return_s: float | None = None
+    deposit_s: float | None = None  # when the client first verified the proof of a deposit
     finish_s: float | None = None
     cast_intervals_s: list[tuple[float, float]] = field(default_factory=list)  # of answered casts
 
@@ -78,6 +80,7 @@ def _create_configuration(
     grace_s: float,
     fault_limit: int | None,
     questions: tuple[Question, ...],
+    trustee_count: int,
 ) -> TestElection:
     return create_test_election(
         server_count,
@@ -88,6 +91,7 @@ def _create_configuration(
         grace_s=grace_s,
         fault_limit=fault_limit,
         questions=questions,
+        trustee_count=trustee_count,
     )
 
 
@@ -116,6 +120,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     malicious_servers: frozenset[int] = frozenset()
     # If there are any, they replace the one question with `option_count` options.
     questions: tuple[Question, ...] = ()
+    trustee_count = 0
 
     def __init__(
         self,
@@ -126,7 +131,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         fault_limit: int | None = None,
     ) -> None:
         self.configuration = _create_configuration(
-            server_count, option_count, grace_s, fault_limit, self.questions
+            server_count, option_count, grace_s, fault_limit, self.questions, self.trustee_count
         )
         self.manifest = self.configuration.manifest
         self.rng = Random(f"election/{seed}")
@@ -405,6 +410,10 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
         link = DeviceLink(row.rtt_ms / 1000, vanish_at, connect_server)
 
+        def record_deposit(progress: CastProgress) -> None:
+            if device.deposit_s is None and progress.deposit_proof is not None:
+                device.deposit_s = world.now_s
+
         async def cast_ballot(choice: TraceChoice | None) -> None:
             client = VoterClient(
                 self.manifest,
@@ -415,6 +424,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 connector=link.connect,
                 reporter=self._report_checkpoint,
                 device_class=DEVICE_CLASSES[row.behavior],
+                on_progress=record_deposit,
                 rng=rng,
                 wall_clock=lambda: device.wall_time_origin_s + world.now_s,
             )
@@ -423,7 +433,11 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                     await client.open()
                     await asyncio.sleep(row.arrival_s - world.now_s)
                 start_s = world.now_s
-                device.result = await client.cast(None if choice is None else parse_choice(choice))
+                cast = client.cast(None if choice is None else parse_choice(choice))
+                leave_after_s = None if device.has_vanished else row.leave_after_s
+                if (result := await run_until_departure(cast, link, leave_after_s)) is None:
+                    raise DeviceVanishedError
+                device.result = result
                 device.cast_intervals_s.append((start_s, world.now_s))
                 self.outcomes.record_result(row.voter_index, device.store, device.result)
             except DeviceVanishedError:

@@ -1,6 +1,7 @@
 """The checks at the end of every simulated election."""
 
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -95,7 +96,11 @@ def check_exposure_counts(election: SimulatedElection) -> None:
         raise ViolationError("exposure", f"voters {voters} have more exposures than aborts")
 
 
-def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEOUT_S) -> None:
+def finish_election(
+    election: SimulatedElection,
+    timeout_s: float = RESULT_TIMEOUT_S,
+    classify_voters: Callable[[SimulatedElection], dict[int, str]] = classify_timely_voters,
+) -> None:
     """Close the election, wait for the result on every server, and check the whole history."""
     world = election.world
     if election.close_s > world.now_s:
@@ -115,7 +120,7 @@ def finish_election(election: SimulatedElection, timeout_s: float = RESULT_TIMEO
     election.time.check_ticks()
     check_grace(election)
     check_exposure_counts(election)
-    election.timely_voter_counts = Counter(classify_timely_voters(election).values())
+    election.timely_voter_counts = Counter(classify_voters(election).values())
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
     # A malicious server can put the encrypted shares that it relays into an entry of its own.

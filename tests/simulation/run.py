@@ -21,7 +21,7 @@ from unittest.mock import patch
 
 from ruvera.consensus import log
 from ruvera.ledger import state
-from tests.simulation import random_attacks, random_election, sparse_election
+from tests.simulation import random_attacks, random_election, random_standing, sparse_election
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
@@ -34,7 +34,12 @@ from tests.support.questions import BALLOTS
 ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
 HONEST_SEED_INTERVAL = 12
-SCENARIOS = {"attacks": random_attacks, "honest": random_election, "sparse": sparse_election}
+SCENARIOS = {
+    "attacks": random_attacks,
+    "honest": random_election,
+    "sparse": sparse_election,
+    "standing": random_standing,
+}
 PROGRESS_INTERVAL = 100
 # No seed reaches the product's snapshot interval, so every second block of seeds uses this one.
 SHORT_SNAPSHOT_INTERVAL_ENTRIES = 4
