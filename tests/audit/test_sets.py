@@ -9,16 +9,20 @@ from msgspec.structs import replace
 
 from ruvera.audit.verify import verify_record
 from ruvera.cli.main import main
+from ruvera.crypto.group import multiply_base
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.deposit_entries import DepositSummary
 from ruvera.election.electorate import Electorate
+from ruvera.election.limits import MAX_EVIDENCE_BYTES, compute_max_deposits_per_kind
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_files import write_certificate
 from ruvera.protocol.deposit import compute_deposit_digest
 from ruvera.protocol.evidence import decode_evidence
+from ruvera.serialization import encode
 from tests.support.amendments import append_amendment
 from tests.support.deposit_ballots import create_set_evidence, create_test_deposit
 from tests.support.deposit_ledgers import open_deposit_ledger
+from tests.support.elections import create_test_election
 from tests.support.records import RecordWriter
 
 REISSUED_KEY = SigningKey(Random(0).randbytes(32))
@@ -93,6 +97,19 @@ def test_attested_subtotal_that_differs_from_the_deposits_is_rejected(tmp_path):
     write_set_record(tmp_path, change_subtotal=change_subtotal)
     with pytest.raises(VerificationError, match="differ in ciphertexts"):
         verify_record(tmp_path)
+
+
+@pytest.mark.parametrize(("option_count", "trustee_count"), [(2, 15), (30, 4), (129, 15)])
+def test_evidence_of_a_full_set_fits_its_limit(option_count, trustee_count):
+    election = create_test_election(
+        3, 10, option_count, trustee_count=trustee_count, trustee_threshold=trustee_count
+    )
+    public = create_test_deposit(election, multiply_base(2), 0).public
+    # Each of the header's three integers has at most four more bytes.
+    deposit_bytes = len(encode(public)) + 12
+    completion_bytes = 70 * trustee_count + 32 * (election.manifest.layout.witness_size + 1) + 200
+    set_size = 2 * compute_max_deposits_per_kind(election.manifest)
+    assert set_size >= 40 and set_size * deposit_bytes + completion_bytes <= MAX_EVIDENCE_BYTES
 
 
 def test_changed_conflict_in_a_verdict_is_named(tmp_path):

@@ -189,6 +189,15 @@ def test_opening_needs_attestations_of_its_voters_by_an_honest_server(ledger):
     assert get_rejection(ledger, entry) is None
 
 
+def test_opening_reserves_a_reissued_voter_only_under_the_current_key(ledger):
+    old_key, current_key = b"o" * 32, b"c" * 32
+    for key in old_key, current_key:
+        assert ledger.append_amendment("reissue", voter_index=0, public_key=key).is_accepted
+    for keys, expected_voters in ((), (0,)), ((old_key,), (0,)), ((current_key,), ()):
+        entry = entries.ClusterOpened(ledger.rng.randbytes(32), 0, (0,), (0,), granted_keys=keys)
+        assert ledger.append_signed_entry(entry, 0) == entries.Verdict(None, expected_voters)
+
+
 @pytest.mark.parametrize("kind", ["revoke", "reissue", "remove"])
 def test_depositor_cannot_be_amended(ledger, kind):
     deposit_and_check(ledger, range(22))

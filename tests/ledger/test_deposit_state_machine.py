@@ -345,7 +345,7 @@ class DepositMachine(RuleBasedStateMachine):
 @pytest.mark.timeout(300)
 def test_random_ledgers_follow_the_model():
     test_settings = settings(
-        max_examples=40,
+        max_examples=60,
         stateful_step_count=40,
         deadline=None,
         derandomize=True,
