@@ -34,6 +34,7 @@ from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoin
 from ruvera.election.credentials import Credential
 from ruvera.election.electorate import verify_member_keys
 from ruvera.election.entries import SubtotalCommitted
+from ruvera.election.limits import MAX_EVIDENCE_BYTES
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt, verify_election_key, verify_receipt
 from ruvera.election.result import ElectionResult, build_result
@@ -49,8 +50,6 @@ PageT = TypeVar("PageT", LedgerPage, SubtotalPage)
 
 DEFAULT_TIMEOUT_S = 30.0
 MAX_RESPONSE_BYTES = 64 * 2**20
-# No line of a record is longer.
-MAX_EVIDENCE_BYTES = 4 * 2**20
 _MAX_ERROR_BYTES = 2**16
 _MAX_QUOTED_FAILURE_COUNT = 3
 _STATUS_PATH = "/v1/status"
