@@ -49,9 +49,9 @@ def election(server_count: int, grace_s: float) -> Iterator[SimulatedElection]:
 
 
 @pytest.fixture
-def standing_election(server_count: int, grace_s: float) -> Iterator[StandingElection]:
-    """An open election with four trustees."""
+def standing_election(server_count: int) -> Iterator[StandingElection]:
+    """An open election with four trustees and a short grace."""
     seed = int(os.environ.get("SCENARIO_SEED", "0"))
-    with StandingElection(seed, server_count, grace_s=grace_s) as election:
+    with StandingElection(seed, server_count) as election:
         election.wait_until_open()
         yield election

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from functools import cached_property
 
 from ruvera.election.deposit_entries import DepositVoided, SetOpened
+from ruvera.election.entries import VotingTicked
 from ruvera.node.node import TallyNode
 from ruvera.runtime import Runtime, Storage
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
@@ -53,6 +54,11 @@ class StandingElection(SimulatedElection):
     @cached_property
     def deposits(self) -> DepositMonitor:
         return DepositMonitor(self)
+
+    def wait_until_open(self, timeout_s: float = 30) -> None:
+        """Also wait for the first tick, whose absence a step of the clocks would make an outage."""
+        super().wait_until_open(timeout_s)
+        self.wait_until(lambda: list_entries(self, VotingTicked), timeout_s, "tick")
 
     def add_leaving_devices(self, count: int, spread_s: float = 0, **columns):
         """Add devices whose members leave as early as the promise allows."""

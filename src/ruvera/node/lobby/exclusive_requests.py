@@ -18,8 +18,8 @@ TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
 CLOSING_TURNOVER_AGE_S = 15.0
 # A slow device would delay its clustermates, and needs only one round trip for a deposit.
 SLOW_DEVICE_EXTRA_COUNT = 50
-# The gateway of an older ticket is about to request a deposit itself.
-MAX_TICKET_AGE_S = 1.5 * timing.PEER_TIMEOUT_S
+# The gateway of an older cast has requested a deposit itself, or is about to.
+MAX_CAST_AGE_S = 1.5 * timing.PEER_TIMEOUT_S
 # Besides the device's response time, until its deposit is committed.
 REQUEST_TIMEOUT_S = 2 * timing.PEER_TIMEOUT_S
 
@@ -41,7 +41,7 @@ class ExclusiveRequests:
     def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
         """Request a deposit for the new, verified `ticket`, and return whether it did."""
         runtime, deposits = self._context.runtime, self._context.state.deposits
-        is_old = ticket.waited_ms / 1000 >= MAX_TICKET_AGE_S
+        is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
         self._remove_finished_requests()
