@@ -102,3 +102,10 @@ Servers that denied a downtime now state every tick. Withheld reports are now dr
 **New:** `tests/simulation/time_monitor.py` compares ticks, outages and admission with sampled liveness at the end of every simulated election, and `test_planted_time_bugs.py` plants four bugs.
 The simulation skips to the close by stepping all clocks, so it hides that gap from its servers.
 With that monitor, 182 fresh seeds ran without a failure, which is too few to compare with the earlier rate of about 1 in 450.
+
+## A leader that collects no statements
+
+Followers at first requested statements only for the next grace tick, each after its own 15 s. Under such a leader, a grace of 6 s then closed 36 s late, and only
+once the leader was deposed, which failed `test_followers_close_if_the_leader_collects_no_statements`. Every reached tick now has its own timer, and that test is unchanged.
+
+The simulation's monitor demanded a tick for a single instant of liveness just before a step of all clocks, which no periodic measurement sees. It now needs one full sample interval.

@@ -17,6 +17,12 @@ from ruvera.protocol.shares import get_share
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters
 
 
+def decode_attempt(state):
+    """The page keeps one state for each code, so only the Python device stores `code_digest`."""
+    fields = {"code_digest": b""} | msgspec.msgpack.decode(state)
+    return decode_device_state(msgspec.msgpack.encode(fields)).attempt
+
+
 def list_blocks(value):
     """Return every aligned 32-byte block of the binary fields in the decoded state `value`."""
     if isinstance(value, bytes):
@@ -58,16 +64,16 @@ def test_state_of_no_stage_yields_the_ballot(create_voter):
     states.append(voter.state)
     cluster.collect_releases()
     key, ballot = ledger.state.election_key, voter.join.ballot
-    seat = decode_device_state(voter.state).attempt.seat
+    seat = decode_attempt(voter.state).seat
     for state in [*states, voter.state]:
         fields = msgspec.msgpack.decode(state)
         assert not has_remainder(list_blocks(fields), key, ballot)
         assert list_decryptable_shares(state, seat) in ([], [seat.position])
     cipher = StateCipher(ledger.election.credentials[0], ledger.rng)
-    secrets = cipher.decrypt(decode_device_state(states[0]).attempt.encrypted_secrets)
+    secrets = cipher.decrypt(decode_attempt(states[0]).encrypted_secrets)
     assert has_remainder(list_blocks(secrets), key, ballot)
     assert not any(block in state for block in list_blocks(secrets) for state in states)
-    assert decode_device_state(states[1]).attempt.encrypted_secrets == b""
+    assert decode_attempt(states[1]).encrypted_secrets == b""
 
 
 @pytest.mark.xfail(
@@ -77,7 +83,7 @@ def test_state_before_the_deal_and_the_code_do_not_yield_the_ballot():
     ledger = create_open_ledger()
     [voter] = start_voters(ledger, [0])
     cipher = StateCipher(ledger.election.credentials[0], ledger.rng)
-    secrets = cipher.decrypt(decode_device_state(voter.state).attempt.encrypted_secrets)
+    secrets = cipher.decrypt(decode_attempt(voter.state).encrypted_secrets)
     assert not has_remainder(list_blocks(secrets), ledger.state.election_key, voter.join.ballot)
 
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 from itertools import pairwise
+from math import isclose
 from weakref import WeakKeyDictionary
 
 from ruvera.election.entries import VotingTicked
@@ -69,12 +70,12 @@ class TimeMonitor:
             return
         survivors = {id(self._processes.get(node)) for node in election.list_honest_nodes()}
         for start_s, end_s in state.voting_ticks.list_outages():
-            for time_s, processes in self._samples:
+            # A server measures its time periodically, so it can miss a single instant.
+            for (time_s, processes), (next_s, next_processes) in pairwise(self._samples):
                 is_inside = start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S
-                if (
-                    is_inside
-                    and sum(id(item) in survivors for item in processes) >= state.manifest.quorum
-                ):
+                is_full_interval = isclose(next_s - time_s, SAMPLE_INTERVAL_S, rel_tol=0.01)
+                live_ids = survivors.intersection(map(id, processes), map(id, next_processes))
+                if is_inside and is_full_interval and len(live_ids) >= state.manifest.quorum:
                     raise ViolationError(
                         "outages", f"a quorum was live at {time_s:.0f}, in an outage"
                     )

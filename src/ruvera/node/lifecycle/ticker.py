@@ -155,13 +155,12 @@ class Ticker:
         elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
         passed_s = self._time.get_passed_time_s() - state.closes_at_s
         may_state = self._was_live and elapsed_s < MIN_PAUSE_S and passed_s > -inf
-        for position, live_ms in enumerate(self._list_next_live_times_ms()):
+        for live_ms in self._list_next_live_times_ms():
             entry = GraceTicked(state.recovery_digest, convert_to_ms(state.closes_at_s), live_ms)
             is_reached = live_ms <= 1000 * used_s
             # It grows while the tick waits for servers that were live for less time than this one.
             pause_ms = 1000 * int(max(passed_s - live_ms / 1000, 0.0))
-            delay_s = inf if position else MAX_TICK_DELAY_S
-            yield StatementDraft(entry, may_state and is_reached, delay_s, pause_ms)
+            yield StatementDraft(entry, may_state and is_reached, MAX_TICK_DELAY_S, pause_ms)
             if not is_reached:
                 return
 
