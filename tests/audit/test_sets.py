@@ -14,6 +14,7 @@ from ruvera.crypto.signing import SigningKey
 from ruvera.election.deposit_entries import DepositSummary
 from ruvera.election.electorate import Electorate
 from ruvera.election.limits import MAX_EVIDENCE_BYTES, compute_max_deposits_per_kind
+from ruvera.election.record import EVIDENCE_FILE, generate_record
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_files import write_certificate
 from ruvera.protocol.deposit import compute_deposit_digest
@@ -110,6 +111,29 @@ def test_evidence_of_a_full_set_fits_its_limit(option_count, trustee_count):
     completion_bytes = 70 * trustee_count + 32 * (election.manifest.layout.witness_size + 1) + 200
     set_size = 2 * compute_max_deposits_per_kind(election.manifest)
     assert set_size >= 40 and set_size * deposit_bytes + completion_bytes <= MAX_EVIDENCE_BYTES
+
+
+async def test_export_buffers_a_large_set_as_several_clusters():
+    ledger, fetched_ids = open_deposit_ledger(1100), []
+    for start in range(0, 600, 50):
+        ledger.record_deposits(range(start, start + 50))
+    ledger.check_deposits()
+    ledger.end_grace()
+    open_sets = [ledger.open_set(), ledger.open_set()]
+    assert all(ledger.commit_set(item).is_accepted for item in open_sets)
+
+    class Source(RecordWriter):
+        async def fetch_evidence(self, entry):
+            fetched_ids.append(entry.subtotal.cluster_id)
+            return b""
+
+    arguments = ledger.manifest, ledger.election.roll, ledger.create_checkpoint(), None
+    fetch_counts = [
+        len(fetched_ids)
+        async for chunk in generate_record(*arguments, Source(ledger, {}), max_buffered_count=10)
+        if chunk.file_name == EVIDENCE_FILE and chunk.data
+    ]
+    assert fetch_counts == [1, 2]
 
 
 def test_changed_conflict_in_a_verdict_is_named(tmp_path):

@@ -15,6 +15,7 @@ import zipfile
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from contextlib import ExitStack, aclosing
+from math import ceil
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import msgspec
@@ -23,6 +24,7 @@ from ruvera.election.amendments import Amended, AmendmentLog
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.entries import SubtotalCommitted, decode_entry, decode_verdict
 from ruvera.election.files import encode_json_document
+from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import MANIFEST_FILE, Manifest, encode_manifest
 from ruvera.election.record_lines import EvidenceLine, build_ledger_line
 from ruvera.election.result import Tally, build_result
@@ -83,7 +85,7 @@ async def generate_record(
     """Yield the whole record. `checkpoint` must cover the decryption of `tally`.
 
     Without `tally` there is no result file. Such a record serves to locate a forgery.
-    While one subtotal's evidence is awaited, that of `max_buffered_count` later ones is fetched.
+    While one subtotal's evidence is awaited, that of `max_buffered_count` more clusters is fetched.
     """
     yield RecordChunk(MANIFEST_FILE, encode_manifest(manifest))
     for offset in range(0, len(roll.data), _ROLL_CHUNK_BYTES):
@@ -172,16 +174,22 @@ async def _generate_evidence_lines(
         line = EvidenceLine(index, entry.subtotal.cluster_id.hex(), evidence)
         return _JSON_ENCODER.encode_lines([line])
 
-    pending: deque[asyncio.Task[bytes]] = deque()
+    # Each task with its weight, since a set has the evidence of many clusters.
+    pending: deque[tuple[asyncio.Task[bytes], int]] = deque()
+    total_weight = 0
     try:
         async for page in _read_ledger_pages(source, size):
             for index, entry in _select_accepted_entries(page, SubtotalCommitted):
-                pending.append(asyncio.create_task(fetch_line(index, entry)))
-                if len(pending) >= max_buffered_count:
-                    yield await pending.popleft()
+                weight = ceil(len(entry.subtotal.voter_indexes) / MAX_CLUSTER_SIZE)
+                pending.append((asyncio.create_task(fetch_line(index, entry)), weight))
+                total_weight += weight
+                while total_weight >= max_buffered_count:
+                    task, weight = pending.popleft()
+                    total_weight -= weight
+                    yield await task
         while pending:
-            yield await pending.popleft()
+            yield await pending.popleft()[0]
     finally:
-        for task in pending:
+        for task, _ in pending:
             task.cancel()
-        await asyncio.gather(*pending, return_exceptions=True)
+        await asyncio.gather(*(task for task, _ in pending), return_exceptions=True)
