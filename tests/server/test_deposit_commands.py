@@ -6,6 +6,7 @@ import shlex
 import pytest
 from click.testing import CliRunner
 
+from ruvera.admin.codes_file import FIXED_COLUMNS
 from ruvera.api.officer_responses import ABANDONMENT_PATH, AbandonmentConsent
 from ruvera.cli.main import main
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
@@ -13,6 +14,7 @@ from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentLog
+from ruvera.election.credentials import format_code
 from ruvera.node.node import TallyNode
 from tests.server.support import TIMEOUT_S, Deployment, wait_until
 from tests.support.amendments import sign_next_amendment
@@ -68,6 +70,8 @@ async def deployment(tmp_path, monkeypatch):
     monkeypatch.setattr("ruvera.server.process.TallyNode", deployment.create_node)
     monkeypatch.setattr("ruvera.node.deposits.abandonment.MIN_STALL_S", 0)
     monkeypatch.setattr("ruvera.cli.abandon.load_officer_key", lambda *_: OFFICER_KEY)
+    # Commands run on another thread, which cannot install a signal handler.
+    monkeypatch.setattr("ruvera.cli.helpdesk.interrupt_on_termination", lambda: None)
     try:
         await deployment.open_election()
         await deployment.record_deposits(range(2, 12))
@@ -88,6 +92,23 @@ async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
         await submission.wait_for_commit(TIMEOUT_S, print)
     output = (await deployment.run_command("status")).output
     assert "Deposits: 0 counted; 10 waiting; awaited trustees: trustee-0, trustee-1," in output
+
+
+async def test_helpdesk_names_a_deposit_and_reminds_no_depositor(deployment, tmp_path):
+    codes_path, output_path = tmp_path / "codes.csv", tmp_path / "reminder.csv"
+    rows = (
+        f"M{index},Member {index},m{index}@example.org,{format_code(credential)},"
+        for index, credential in enumerate(deployment.election.credentials)
+    )
+    codes_path.write_text("\n".join([",".join(FIXED_COLUMNS), *rows, ""]))
+    for member_id, answer in ("M2", "voted: deposited;"), ("M12", "voted: no"):
+        result = await deployment.run_command(f"helpdesk lookup {member_id} --codes {codes_path}")
+        assert answer in result.output
+    result = await deployment.run_command(
+        f"helpdesk non-voters --codes {codes_path} --output {output_path}"
+    )
+    assert "20 non-voters" in result.output and "10 omitted (deposited" in result.output
+    assert "M2," not in output_path.read_text() and "M12," in output_path.read_text()
 
 
 async def test_officer_abandons_the_deposits_only_after_the_grace(deployment):
