@@ -413,6 +413,7 @@ def test_summary_says_what_the_trustees_tolerate(run_command):
     expected_texts = [
         "Trustees: 4. Counting deposited ballots needs 3, so 1 may be lost.",
         "Malicious trustees tolerated: 1.",
+        "Grace: 260 s",
         "the keys of 5 servers, together with 2 trustees or 9 voters",
         *fingerprints,
     ]

@@ -57,7 +57,9 @@ class DepositMonitor:
 
         def check_submission(trustee_index: int, payload: bytes) -> object:
             if isinstance(entry := decode_entry(payload), SetReleased):
-                self._check_release(entry)
+                # Deferred, since the trustee's task groups would wrap the exception.
+                count = sum(set_id == entry.set_id for set_id, _ in self._confirmations)
+                self._election.world.schedule(0, self._check_release, entry, count)
             return submit_entry(trustee_index, payload)
 
         def check_commit(index, entry, verdict) -> None:
@@ -187,8 +189,7 @@ class DepositMonitor:
             if (open_set := self._sets_by_voter.get(voter)) and open_set.opened_index < index:
                 raise ViolationError("P2", f"a cluster reserves voter {voter} after its set")
 
-    def _check_release(self, entry: SetReleased) -> None:
-        count = sum(set_id == entry.set_id for set_id, _ in self._confirmations)
+    def _check_release(self, entry: SetReleased, count: int) -> None:
         if entry.set_id not in self.sets or count < self._manifest.trustee_threshold:
             description = f"trustee {entry.trustee} released a set with {count} confirmations"
             raise ViolationError("P2", description)

@@ -1,5 +1,9 @@
 """One election with trustees and members who leave, under faults of servers and trustees."""
 
+from msgspec.structs import replace
+
+from ruvera.election.deposit_entries import DepositsChecked, SetReleased, sign_trustee_entry
+from ruvera.election.entries import decode_entry, encode_entry
 from tests.simulation.faults import FaultInjector
 from tests.simulation.random_election import MALICIOUS_BEHAVIORS, RECOVERY_TIMEOUT_S
 from tests.simulation.standing_election import (
@@ -57,6 +61,29 @@ def _start_trustee(trustee: SimulatedTrustee) -> None:
         trustee.start()
 
 
+def corrupt_trustee(election: StandingElection, trustee: SimulatedTrustee) -> None:
+    """Let `trustee` withhold entries, and sign false checks and invalid releases."""
+    rng, manifest = election.rng, election.manifest
+    signing_key = election.configuration.trustee_identities[trustee.index].signing_key
+
+    def rewrite_entry(payload: bytes) -> bytes | None:
+        entry = decode_entry(payload)
+        if rng.random() < 0.3:
+            return None
+        if isinstance(entry, DepositsChecked):
+            numbers = tuple(sorted(entry.exclusive + entry.fallback + entry.unusable))
+            entry = replace(entry, exclusive=(), fallback=(), unusable=())
+            entry = replace(entry, **{rng.choice(["exclusive", "fallback", "unusable"]): numbers})
+        elif isinstance(entry, SetReleased):
+            entry = replace(entry, partial_sum=bytes(len(entry.partial_sum)))
+        else:
+            return payload if rng.random() < 0.2 else None
+        return encode_entry(sign_trustee_entry(manifest, signing_key, entry))
+
+    election.fault_names.append("malicious_trustee")
+    trustee.network.rewrite_entry = rewrite_entry
+
+
 def create_election(seed: int) -> StandingElection:
     """Return the election of `seed`."""
     server_count = SERVER_COUNTS[seed % len(SERVER_COUNTS)]
@@ -71,6 +98,9 @@ def run_election(election: StandingElection) -> None:
     injector = FaultInjector(election)
     election.wait_until_open()
     trustee_faults = TrusteeFaults(election, mean_gap_s=rng.choice([2, 10, 60]))
+    max_faulty_count = election.manifest.trustee_count - election.manifest.trustee_threshold
+    for trustee in rng.sample(election.trustees, rng.choice([0, 0, max_faulty_count])):
+        corrupt_trustee(election, trustee)
     durations_s = [rng.uniform(3, 40) for _ in range(rng.randint(1, 4))]
     # Within 30 minutes of the close, the reserve is never spent.
     close_period = rng.choice([0, 0, len(durations_s) - 1])

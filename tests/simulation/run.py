@@ -27,11 +27,12 @@ from tests.simulation.final_checks import list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import check_mirror
 from tests.simulation.planted_bugs import PLANTED_BUGS
+from tests.simulation.planted_standing_bugs import PLANTED_STANDING_BUGS
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.tracing import enable_tracing
 from tests.support.questions import BALLOTS
 
-ALL_BUGS = PLANTED_BUGS | PLANTED_TRUST_BUGS
+ALL_BUGS = PLANTED_BUGS | PLANTED_STANDING_BUGS | PLANTED_TRUST_BUGS
 # The other seeds have malicious servers or duplicate processes.
 HONEST_SEED_INTERVAL = 12
 SCENARIOS = {

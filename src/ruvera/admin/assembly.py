@@ -11,7 +11,7 @@ from ruvera.admin.toml_file import load_toml
 from ruvera.election.browser_urls import list_browser_hosts
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.election.manifest import Manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, STANDING_GRACE_S, Manifest
 from ruvera.election.roll import Roll, verify_roll
 from ruvera.election.voting_rate import (
     MIN_CASTS_PER_MINUTE,
@@ -49,12 +49,13 @@ def assemble_manifest(
             f"{MIN_SET_SIZE} ballots"
         )
     source = load_roll_source(election_directory, roll)
+    default_grace_s = STANDING_GRACE_S if inventory.trustees else DEFAULT_GRACE_S
     manifest = Manifest(
         election_id=roll.election_id,
         questions=election.ballot_questions,
         opens_at_s=int(election.opens_at.timestamp()),
         closes_at_s=int(election.closes_at.timestamp()),
-        grace_s=election.grace_s,
+        grace_s=default_grace_s if election.grace_s is None else election.grace_s,
         malicious_server_count=election.malicious_server_count,
         roll_size=roll.size,
         roll_root=roll.root,

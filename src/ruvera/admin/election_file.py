@@ -7,7 +7,7 @@ import msgspec
 
 from ruvera.admin.question_table import QuestionTable, build_question, validate_text
 from ruvera.election.files import encode_json_document
-from ruvera.election.manifest import DEFAULT_GRACE_S, MAX_MANIFEST_BYTES, validate_slot_count
+from ruvera.election.manifest import MAX_MANIFEST_BYTES, validate_slot_count
 from ruvera.election.question import Question
 from ruvera.errors import InputError
 from ruvera.text.time_format import load_time_zone
@@ -55,7 +55,7 @@ class ElectionFile(QuestionTable, frozen=True, kw_only=True, forbid_unknown_fiel
     organization: str = ""
     time_zone: str | None = None
     help_contact: str = ""
-    grace_s: int = DEFAULT_GRACE_S
+    grace_s: int | None = None
     malicious_server_count: int | None = None
 
     def __post_init__(self) -> None:

@@ -33,6 +33,8 @@ ROLL_HASH_SIZE = 16
 ELECTION_ID_SIZE = 16
 MAX_MANIFEST_BYTES = 4 * 2**20
 DEFAULT_GRACE_S = 300
+# The default with trustees. The last reserve gets its receipts after it, and within five minutes.
+STANDING_GRACE_S = 260
 MAX_GRACE_S = 3600
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
