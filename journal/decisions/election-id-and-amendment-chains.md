@@ -4,9 +4,9 @@
 
 Three bugs had no fix in manifest version 3, because the ledger held too little.
 
-- [K76](../k76-voter-index-of-another-member.md): a second manifest could reuse a roll, which revived its revoked codes.
-- [K81](../k81-replaced-code.md): a restored revocation equalled a new one byte for byte, so some reissues were listed instead of restored.
-- [K209](../k209-addition-between-recoveries.md): the ledger held nothing about a member's ID, so a second computer could add the member again.
+- [K76](../bugs/k76-voter-index-of-another-member.md): a second manifest could reuse a roll, which revived its revoked codes.
+- [K81](../bugs/k81-replaced-code.md): a restored revocation equalled a new one byte for byte, so some reissues were listed instead of restored.
+- [K209](../bugs/k209-addition-between-recoveries.md): the ledger held nothing about a member's ID, so a second computer could add the member again.
 
 The officer's tools compensated by comparing chains of changes, searching over recovery IDs, and recording former voter indexes.
 

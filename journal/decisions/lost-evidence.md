@@ -1,8 +1,8 @@
 # Only an operator declares evidence lost
 
 **Problem.** An export marked evidence as lost by itself, and an operator might then erase the keys. Timeouts caused false losses
-([K270](../k270-timeout-as-lost-evidence.md): 15 to 39 marked, of 14 lost). Requiring a denial from every running server let one silent server block the export,
-and remembering denials for 30 s caused false losses again ([K279](../k279-stale-denial.md)). The cause is the same each time: no timeout tells a silent server from a slow holder.
+([K270](../bugs/k270-timeout-as-lost-evidence.md): 15 to 39 marked, of 14 lost). Requiring a denial from every running server let one silent server block the export,
+and remembering denials for 30 s caused false losses again ([K279](../bugs/k279-stale-denial.md)). The cause is the same each time: no timeout tells a silent server from a slow holder.
 
 | Option | Result |
 | --- | --- |

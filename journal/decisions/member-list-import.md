@@ -2,8 +2,8 @@
 
 ## Problem
 
-[K128](../k128-title-lines-and-shifted-rows.md), [K207](../k207-short-rows.md) and [K245](../k245-unquoted-line-breaks.md) came from padding short rows, and each fix added a guess about which
-short rows are damaged. [K139](../k139-title-as-header.md) and [K148](../k148-total-row.md) are rows that equal a member's row, which no guess can find. The import also kept
+[K128](../bugs/k128-title-lines-and-shifted-rows.md), [K207](../bugs/k207-short-rows.md) and [K245](../bugs/k245-unquoted-line-breaks.md) came from padding short rows, and each fix added a guess about which
+short rows are damaged. [K139](../bugs/k139-title-as-header.md) and [K148](../bugs/k148-total-row.md) are rows that equal a member's row, which no guess can find. The import also kept
 the whole list in memory, and did most of its work on one core.
 
 ## One cell count

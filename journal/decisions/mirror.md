@@ -2,7 +2,7 @@
 
 **Problem.** A commit was lost with its last server's disk (K8, K47), a close without its earlier entries gave no result (K10), and a
 counted subtotal could lack its evidence (K12, K13). Each had an expected failure, and was marked "no fix possible". That was true only of copies
-inside the servers. [Receipts cannot rebuild the log](../k8-lost-commits.md), so the fix is a whole copy outside.
+inside the servers. [Receipts cannot rebuild the log](../bugs/k8-lost-commits.md), so the fix is a whole copy outside.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # A rollback of all servers is reported by whoever holds a checkpoint
 
 **Problem.** All servers return from snapshots of both their directories. They then equal servers after a power cut, so they start,
-20 of 40 receipted ballots are gone, and `ruvera status` exits with 0. [No server can detect this](../k9-rolled-back-directories.md).
+20 of 40 receipted ballots are gone, and `ruvera status` exits with 0. [No server can detect this](../bugs/k9-rolled-back-directories.md).
 But every receipt holds a checkpoint that a quorum signed, and that the restored ledger contradicts.
 
 ## Options

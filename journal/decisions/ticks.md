@@ -3,8 +3,8 @@
 ## Problem
 
 Servers reconstructed past outages from their disks, their key directories, their peers and their wall clocks. After nine fixes, the certificate still had
-false or short outages ([K98](../k98-false-outages.md), [K192](../k192-evicted-outage.md), [K218](../k218-slow-witnesses.md)), and the grace was too long or too short
-([K29](../k29-false-pauses.md), [K90](../k90-suspended-machines.md), [K199](../k199-live-time-as-outage.md), [K226](../k226-rebooted-fast-clocks.md)).
+false or short outages ([K98](../bugs/k98-false-outages.md), [K192](../bugs/k192-evicted-outage.md), [K218](../bugs/k218-slow-witnesses.md)), and the grace was too long or too short
+([K29](../bugs/k29-false-pauses.md), [K90](../bugs/k90-suspended-machines.md), [K199](../bugs/k199-live-time-as-outage.md), [K226](../bugs/k226-rebooted-fast-clocks.md)).
 The cause was the same each time: nobody knows afterwards what happened while it was down. The ledger now records live time as it passes.
 [The manual](../../docs/key-and-close.md#ticks) has the rules.
 
@@ -30,7 +30,7 @@ throwaway model that enumerated signers and clocks. Restarts, slow disks and wit
 - **Pauses were the only evidence against a leader.** One that let half of the servers be live for 1 s in 12 got no tick, hence no pause, and stayed. Ticks that are 15 s overdue now count as a pause.
 - **Followers collected a tick after 5 s,** like other statements. With fsyncs of 2.5 s, their duplicates deposed an honest leader. They now wait 15 s.
 - **The last tick and `grace_ended` are two commits.** With fsyncs of 3 s, that looked like 20 s without progress. The last tick now counts as progress.
-- **Clocks behind the ledger counted toward the end of the grace.** That fixed [K198](../k198-slow-clocks-block-the-close.md), and is sound for a wrong minority. But two clocks of four then
+- **Clocks behind the ledger counted toward the end of the grace.** That fixed [K198](../bugs/k198-slow-clocks-block-the-close.md), and is sound for a wrong minority. But two clocks of four then
   closed an election, which the simulation's monitor refused, and the end is final. They count only toward the start, and K198 stays open.
 - **Holding statements back while the clocks disagree** would date K218's outage exactly, but a restart in that time would certify a false outage, which is K199. Not built.
   A server instead states those seconds again once a majority of the clocks agrees.

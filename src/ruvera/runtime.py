@@ -97,7 +97,7 @@ def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:
     """Return the delay to the next tick of `interval_s` that is at least half an interval away.
 
     A server's ticks are multiples of `interval_s` from one origin, so its timers share wake-ups.
-    A wake-up costs more than most callbacks; see journal/ballot-cpu.md.
+    A wake-up costs more than most callbacks; see journal/decisions/ballot-cpu.md.
     """
     time_s = runtime.get_monotonic_s() + runtime.server_index * _TICK_ORIGIN_STEP_S
     return 1.5 * interval_s - (time_s + interval_s / 2) % interval_s

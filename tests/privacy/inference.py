@@ -5,7 +5,7 @@ Those companions enter further sums in the same way, and so on until the elector
 The sums form a tree, on which belief propagation over the integers gives the exact posterior of
 uniformly random ballots. This is one attack, so its accuracy is a lower bound.
 
-`python -m tests.privacy.inference` prints the table of journal/exposure-bound.md.
+`python -m tests.privacy.inference` prints the table of journal/decisions/exposure-bound.md.
 """
 
 from dataclasses import dataclass

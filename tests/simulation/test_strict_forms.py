@@ -1,4 +1,4 @@
-"""The limits and workloads that other tests have eased. See journal/k48-weakened-tests.md."""
+"""The limits and workloads that other tests have eased. See journal/bugs/k48-weakened-tests.md."""
 
 from contextlib import nullcontext
 

@@ -1,4 +1,7 @@
-"""The timely voters who still stay uncounted. See journal/k1-exposed-voters.md and its links."""
+"""The timely voters who still stay uncounted.
+
+See journal/bugs/k1-exposed-voters.md and its links.
+"""
 
 import pytest
 

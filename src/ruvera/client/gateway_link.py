@@ -16,7 +16,7 @@ from ruvera.protocol.frames import WaitReason
 logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT_S = 20.0
-# The next connection's handshakes add two round trips. See journal/gateway-failover.md.
+# The next connection's handshakes add two round trips. See journal/decisions/gateway-failover.md.
 FRAME_SLACK_S = 0.15
 MAX_FRAME_SLACK_S = 12.0
 # Slower devices set the p99 when a gateway is paused. They are 7% of all, so they can afford a

@@ -48,7 +48,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_INTERVAL_S = 0.15
 PROBE_INTERVAL_S = 0.25
 # A round costs every server an fsync, and the leader a quorum of signature checks. An entry that
-# finds the leader idle is sent at once. See journal/ledger-fan-out.md.
+# finds the leader idle is sent at once. See journal/decisions/ledger-fan-out.md.
 BATCH_INTERVAL_S = 0.05
 # A round waits this long after the previous one for that one's certificate.
 CERTIFICATE_WAIT_S = 0.2

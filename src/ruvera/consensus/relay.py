@@ -15,7 +15,7 @@ from ruvera.consensus.submissions import verify_deferred_payloads
 from ruvera.errors import VerificationError
 
 # A group size of 1 is direct fan-out. It saves two hops inside a region but costs the leader
-# three messages a round for each follower; see journal/ledger-fan-out.md.
+# three messages a round for each follower; see journal/decisions/ledger-fan-out.md.
 RELAY_GROUP_SIZE = 17
 # Smaller groups save the leader too little to justify the additional hops.
 MIN_RELAY_GROUP_SIZE = 4

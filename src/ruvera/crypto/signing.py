@@ -1,7 +1,7 @@
 """Ed25519 signatures.
 
 Verification gives libsodium's verdicts: it uses the cofactorless equation, and rejects small-order
-points and non-canonical encodings. vodozemac is faster; see journal/ballot-cpu.md.
+points and non-canonical encodings. vodozemac is faster; see journal/decisions/ballot-cpu.md.
 """
 
 from binascii import b2a_base64

@@ -1,7 +1,7 @@
 """The rules that bound what differencing the sums of aborted clusters can reveal.
 
 A voter's exposure count is the number of possibly released sums that contain the voter's ballot.
-See journal/exposure-bound.md for the choice of the constants.
+See journal/decisions/exposure-bound.md for the choice of the constants.
 """
 
 from collections.abc import Iterable

@@ -1,7 +1,7 @@
 """The clusters that reserved a voter without counting it, and the limits that follow from them.
 
 A reservation needs no join, and any server can replay one. Without these limits, a malicious server
-could keep a chosen voter reserved until the close. See journal/replayed-joins.md.
+could keep a chosen voter reserved until the close. See journal/decisions/replayed-joins.md.
 """
 
 from collections.abc import Iterable

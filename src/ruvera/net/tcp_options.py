@@ -1,4 +1,4 @@
-"""Linux socket options that save packets. journal/ballot-cpu.md has the gain of each."""
+"""Linux socket options that save packets. journal/decisions/ballot-cpu.md has the gain of each."""
 
 import socket
 import struct

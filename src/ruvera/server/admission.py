@@ -18,7 +18,8 @@ PUBLIC_DESCRIPTOR_SHARE = 0.75
 # After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
 REPLAY_HANDSHAKES_PER_S = 100
 # A device opens a second connection after 1 s. Without this limit, a long accept queue would spend
-# every handshake on a connection that its client has replaced. See journal/admission-queue.md.
+# every handshake on a connection that its client has replaced.
+# See journal/decisions/admission-queue.md.
 MAX_ACCEPT_DELAY_S = 0.6
 # A throttled server saves the tokens of devices for this time.
 THROTTLE_WINDOW_S = MAX_ACCEPT_DELAY_S / 2

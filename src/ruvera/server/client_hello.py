@@ -1,6 +1,6 @@
 """Classifies a connection by its TLS ClientHello, before the cost of a handshake.
 
-The result is a hint, since a client can send any ClientHello. See journal/api-readers.md.
+The result is a hint, since a client can send any ClientHello. See journal/decisions/api-readers.md.
 """
 
 import socket

@@ -46,7 +46,8 @@ _VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
 class RequestRouter(asyncio.Protocol):
     """Reads a connection's first request, then hands the connection to picows or to aiohttp.
 
-    aiohttp's own WebSockets cost half as much again per device; see journal/server-transport.md.
+    aiohttp's own WebSockets cost half as much again per device.
+    See journal/decisions/server-transport.md.
     """
 
     def __init__(

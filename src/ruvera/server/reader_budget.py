@@ -1,7 +1,7 @@
 """The one budget of CPU time and memory that all HTTP requests share, so that voters keep the rest.
 
 It is a middleware, so it covers every route. Only a status page's first two requests can skip a
-long queue. See journal/api-readers.md.
+long queue. See journal/decisions/api-readers.md.
 """
 
 import asyncio

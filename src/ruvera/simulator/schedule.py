@@ -14,7 +14,7 @@ _CLOSE_MARGIN_S = 2.5
 # Connection set-up, the join and one spare.
 _JOIN_ROUND_TRIP_COUNT = 4
 # A device's CPU time with about 40% headroom. Spare workers raise the CPU time of every ballot;
-# see journal/device-cpu.md.
+# see journal/decisions/device-cpu.md.
 _BALLOT_CPU_S = 0.0145
 _SLOT_CPU_S = 0.0015
 _RECEIPT_CPU_PER_SERVER_S = 0.00008

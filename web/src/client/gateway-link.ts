@@ -8,7 +8,7 @@ import { sleep } from "./timers.ts";
 const CONNECT_TIMEOUT_MS = 20_000;
 // A WebSocket takes three round trips to open, which is 1.5 s on a slow phone.
 const CONNECT_HEDGE_DELAY_MS = 2000;
-// The next connection's handshakes add three round trips. See journal/gateway-failover.md.
+// The next connection's handshakes add three round trips. See journal/decisions/gateway-failover.md.
 const FRAME_SLACK_MS = 150;
 const MAX_FRAME_SLACK_MS = 12_000;
 // Slower devices set the p99 when a gateway is paused. They are 7% of all, so they can afford a

@@ -35,7 +35,7 @@ const LOOK_UP_FACTOR = 1.5;
 const DEFAULT_DEAL_TIME_MS = 300;
 // A reloaded page has measured nothing, and loses its choice if it misses its cluster.
 const SLOWEST_DEAL_TIME_MS = 2000;
-// A large deal takes at most this many times as long as a join. See journal/browser-computation.md.
+// A large deal takes at most this many times as long as a join. See journal/decisions/browser-computation.md.
 const DEAL_TO_JOIN_TIME_RATIO = 4;
 
 export interface CastProgress {

@@ -2,7 +2,7 @@
  * Multiplication of long-lived generators, in batches.
  *
  * An affine addition takes 6 field multiplications if its inversion is shared with many others,
- * against 14 for noble's projective addition. See journal/browser-computation.md.
+ * against 14 for noble's projective addition. See journal/decisions/browser-computation.md.
  */
 
 import { type AffinePoint, normalizeZ } from "@noble/curves/abstract/curve.js";

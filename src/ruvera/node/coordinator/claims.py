@@ -2,7 +2,7 @@
 
 A join can be in two lobbies, after a repeated ticket or a failover, but its device accepts one
 roster. A roster that too few accept can neither finish nor dissolve, and exposes those who dealt.
-See journal/ticket-claims.md.
+See journal/decisions/ticket-claims.md.
 """
 
 from collections.abc import Callable

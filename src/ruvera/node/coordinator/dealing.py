@@ -29,7 +29,8 @@ from ruvera.protocol.sizes import compute_share_size
 from ruvera.serialization import encode
 
 # Both cover one TCP retransmission on a fast link. The shorter one applies while a member who is
-# left out soon has another cluster, and no surge fills the queues. See journal/deal-grace.md.
+# left out soon has another cluster, and no surge fills the queues.
+# See journal/decisions/deal-grace.md.
 BASE_DEAL_TIMEOUT_S = 0.4
 SHORT_BASE_DEAL_TIMEOUT_S = 0.25
 RESPONSE_TIME_FACTOR = 1.5

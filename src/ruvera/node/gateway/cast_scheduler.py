@@ -24,7 +24,7 @@ from ruvera.node.timing import ROUND_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 
-# Casts and open pages together. journal/admission-queue.md has the memory of each.
+# Casts and open pages together. journal/decisions/admission-queue.md has the memory of each.
 MAX_SESSION_COUNT = 5000
 MAX_PENDING_COUNT = 512
 MAX_CASTS_PER_VOTER = 3
@@ -70,7 +70,7 @@ class CastScheduler:
         """Return how many new connections a second leave the CPU to the admitted casts.
 
         Once the queue can replace every admitted cast, a connection only lengthens it.
-        See journal/surge-goodput.md.
+        See journal/decisions/surge-goodput.md.
         """
         if self._load.is_shedding_leader() and self._placement.is_surging():
             return MIN_CONNECTION_RATE

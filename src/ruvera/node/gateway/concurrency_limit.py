@@ -2,7 +2,7 @@
 
 A voter's work arrives over the seconds after its admission, so queueing voters only while the
 server lags reacts too late and oscillates. A limit on concurrency admits one voter for each that
-finishes, whichever resource is the bottleneck. See journal/admission-queue.md.
+finishes, whichever resource is the bottleneck. See journal/decisions/admission-queue.md.
 """
 
 # One gateway alone can always fill a cluster and the lobby's reserve.

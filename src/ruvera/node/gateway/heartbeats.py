@@ -1,7 +1,7 @@
 """When a session sends a heartbeat, and what the heartbeat announces.
 
 A device fails over when an announced frame is late, so the interval bounds the time that a paused
-gateway costs it. See journal/gateway-failover.md.
+gateway costs it. See journal/decisions/gateway-failover.md.
 """
 
 from math import inf

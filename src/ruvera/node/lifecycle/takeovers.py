@@ -8,7 +8,10 @@ from ruvera.node.context import NodeContext
 
 
 class TakeoverLog:
-    """Detects a leader that fails only a chosen voter's clusters. See journal/replayed-joins.md."""
+    """Detects a leader that fails only a chosen voter's clusters.
+
+    See journal/decisions/replayed-joins.md.
+    """
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context

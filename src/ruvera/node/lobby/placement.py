@@ -28,14 +28,14 @@ MIN_SERVERS_PER_LOBBY = 4
 # In a smaller region, the leader's share of the clusters would overload the other servers.
 MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
 # The CPU time of a cluster's gateways and coordinator, in units of one attester's. It includes
-# their packets; see journal/ballot-cpu.md.
+# their packets; see journal/decisions/ballot-cpu.md.
 COORDINATION_COST = 9.0
 SURGE_HOLDERS_PER_REGION = 2
 # Applied at each new cluster, so that a region's load reflects about the last 100.
 LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
 # longer for a roster. It does so when that wait is short, or when its region is so busy that
-# capacity matters more. See journal/local-clusters.md.
+# capacity matters more. See journal/decisions/local-clusters.md.
 LOCAL_TICKET_RATE = 70.0
 SURGE_LOCAL_TICKET_RATE = 19.0
 SURGE_CLUSTER_RATE = 24.0

@@ -17,7 +17,7 @@ from ruvera.node.lobby.rule import ROSTER_SIZE, SPARE_COUNT
 from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 
 MAX_ABSENCE_COUNT = 2
-# Under 0.1% of ordinary devices are slower. See journal/critical-path.md.
+# Under 0.1% of ordinary devices are slower. See journal/decisions/critical-path.md.
 SLOW_RESPONSE_TIME_S = 1.0
 # In a surge, queued handshakes add to the response times, and the root must not get every ticket.
 SURGE_RESPONSE_TIME_FACTOR = 1.5

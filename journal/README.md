@@ -1,0 +1,164 @@
+# Journal
+
+The record of how the system came to be: options, numbers and failures. The [manual](../README.md#documentation) describes the present.
+Models wrote every review here; none is an expert audit.
+
+- [Open work](open-work.md)
+- [Bugs](bugs/README.md), by id
+
+## Decisions
+
+- [The admission queue](decisions/admission-queue.md)
+- [Amendments](decisions/amendments.md)
+- [Readers of the API](decisions/api-readers.md)
+- [Earlier releases are read by an archive](decisions/archive.md)
+- [Arrival tokens](decisions/arrival-tokens.md)
+- [Fewer bytes and cheaper proofs for a ballot](decisions/ballot-bytes-and-proofs.md)
+- [The cost of a ballot outside consensus](decisions/ballot-cpu.md)
+- [Readiness covers the browser certificate](decisions/browser-certificates.md)
+- [Computation in the browser](decisions/browser-computation.md)
+- [A browser as a device](decisions/browser-device.md)
+- [Ed25519 lists or BLS aggregates in checkpoints](decisions/checkpoint-signatures.md)
+- [The client's transport and failover](decisions/client-transport.md)
+- [Close, decryption and the sampled audit](decisions/close-and-audit.md)
+- [Cluster sizes 20, 25, 32 and 50](decisions/cluster-size.md)
+- [A cold start on a full ledger](decisions/cold-start-under-load.md)
+- [Shortening the commit step](decisions/commit-latency.md)
+- [The confirmation quorum, and peers that lie to a coordinator](decisions/confirmation-quorum.md)
+- [What a connection costs a device and its gateway](decisions/connection-cost.md)
+- [The path from the roster to the leader](decisions/critical-path.md)
+- [Commitments and proofs](decisions/crypto-primitives.md)
+- [Fixed against adaptive grace](decisions/deal-grace.md)
+- [How the servers record deposits and assemble sets](decisions/deposit-holders.md)
+- [The deposit's format and the device's rules](decisions/deposits.md)
+- [Deterministic simulation, and the bugs it found](decisions/deterministic-simulation.md)
+- [Device CPU in the simulator](decisions/device-cpu.md)
+- [Cheaper device frames (version 2)](decisions/device-frames.md)
+- [Doubtful rows and the codes files](decisions/doubtful-rows.md)
+- [The drain after close](decisions/drain.md)
+- [The plain scheme against dropout repair](decisions/dropout-repair.md)
+- [Connecting before the cast](decisions/early-connection.md)
+- [One election clock](decisions/election-clock.md)
+- [A code works in one election, and a person is added once](decisions/election-id-and-amendment-chains.md)
+- [The election record and its verifier](decisions/election-record.md)
+- [What every server spends on a cluster](decisions/entry-cost.md)
+- [Evidence under lying peers](decisions/evidence-integrity.md)
+- [Bounding exposure](decisions/exposure-bound.md)
+- [Fast failure detection against false suspicions](decisions/failure-detection.md)
+- [One lobby rule in five lines](decisions/five-line-lobby.md)
+- [Forks and deliberate recovery](decisions/forks-and-recovery.md)
+- [Four lobby rules](decisions/four-lobby-rules.md)
+- [An event-driven gateway, and the device's failover](decisions/gateway-failover.md)
+- [Forwarding gateways against redirects](decisions/gateway-forwarding.md)
+- [Admission by the grace, and dead paths](decisions/grace-admission.md)
+- [The Hello in the upgrade request](decisions/hello-in-upgrade.md)
+- [An independent check that stays in the repository](decisions/independent-check-harness.md)
+- [Distributed key generation](decisions/key-generation.md)
+- [The last voters: a longer hold, and the reserve's leaks](decisions/last-voters.md)
+- [Replacing a failed leader sooner](decisions/leader-replacement.md)
+- [Direct fan-out or relays](decisions/ledger-fan-out.md)
+- [Elections, rejoin and catch-up](decisions/ledger-recovery.md)
+- [Cheaper rounds: all servers or a fast subset](decisions/ledger-rounds.md)
+- [Shortening the wait in the lobby](decisions/lobby-order.md)
+- [Gateway-local clusters](decisions/local-clusters.md)
+- [Only an operator declares evidence lost](decisions/lost-evidence.md)
+- [Malicious servers in the simulation, and suspensions](decisions/malicious-servers.md)
+- [Serve only manifest version 4](decisions/manifest-version-4.md)
+- [Server CPU with more than two options](decisions/many-options.md)
+- [An import never misreads a list](decisions/member-list-import.md)
+- [A mirror repairs what every server has lost](decisions/mirror.md)
+- [The model checker](decisions/model-checker.md)
+- [The officer's statements, the search index and the certificate](decisions/officer-statements.md)
+- [Browsers without Ed25519 and X25519](decisions/older-browsers.md)
+- [One total, attestations that name their ledger, and the officer's confirmation](decisions/one-total.md)
+- [Ten times the peak, and beyond](decisions/overload-control.md)
+- [The page's round trips](decisions/page-round-trips.md)
+- [What the pages say about times and servers](decisions/page-status.md)
+- [The page's storage is a log of revisions](decisions/page-storage.md)
+- [Vector ballots in the browser](decisions/page-vector-ballots.md)
+- [Placing coordinators and attesters](decisions/placement.md)
+- [Privacy tests and fuzzing](decisions/privacy-tests-and-fuzzing.md)
+- [Where the cluster protocol departs from the starting design](decisions/protocol-departures.md)
+- [What a replica believes](decisions/proved-authority.md)
+- [Several questions, and the rules that decide them](decisions/questions-and-rules.md)
+- [Fetching the highest lock before a recovery](decisions/recovery-lock-transfer.md)
+- [The wait through a region's loss](decisions/region-loss.md)
+- [The fixtures of 0.4.0](decisions/release-0.4-fixtures.md)
+- [The time to replay a ledger](decisions/replay-time.md)
+- [Replayed joins](decisions/replayed-joins.md)
+- [Report expiry, and 33 liveness failures](decisions/report-expiry.md)
+- [Roles on as few servers as the load needs](decisions/roles-on-few-servers.md)
+- [Voting codes and the roll import](decisions/roll-and-codes.md)
+- [A rollback of all servers is reported by whoever holds a checkpoint](decisions/rollback-reports.md)
+- [Mixed rosters or slow devices together](decisions/rosters-by-speed.md)
+- [Where a ballot's CPU time goes at peak, and the ledger's round](decisions/round-cost.md)
+- [Exposure across a voter's devices](decisions/second-devices.md)
+- [The binding of libsecp256k1](decisions/secp256k1-binding.md)
+- [Peer look-ups, leaks and monitoring](decisions/server-operations.md)
+- [Peer connections and storage of the server process](decisions/server-peers-and-storage.md)
+- [TLS and WebSocket cost of a ballot](decisions/server-transport.md)
+- [Deposits and sets in the ledger](decisions/sets-in-the-ledger.md)
+- [One member at a time in a browser](decisions/shared-phone.md)
+- [A shorter manual](decisions/shorter-docs.md)
+- [Signatures over shares and proofs](decisions/signed-shares-and-proofs.md)
+- [Simulator design](decisions/simulator-design.md)
+- [Slow devices: separate queues, batches, or nothing](decisions/slow-devices.md)
+- [A region's return, and a successor that resumes](decisions/standby-and-return.md)
+- [The election state machine](decisions/state-machine.md)
+- [Keeping the ballot out of the stored state](decisions/stored-device-state.md)
+- [A stronger simulated adversary](decisions/stronger-adversary.md)
+- [A surge at the leader](decisions/surge-at-the-leader.md)
+- [Goodput at five times capacity](decisions/surge-goodput.md)
+- [Claiming tickets before a roster](decisions/ticket-claims.md)
+- [Time by ticks](decisions/ticks.md)
+- [Whether aiofastnet and picows are worth their pins](decisions/transport-libraries.md)
+- [Two-phase close, and consent to aborts](decisions/two-phase-close.md)
+- [The two-phase commit](decisions/two-phase-commit.md)
+- [Terms that survive a restored disk](decisions/unique-terms.md)
+- [Answers without a proof, and an election day by the guides](decisions/unproven-answers.md)
+- [Vector ballots](decisions/vector-ballots.md)
+- [No wrong outcome](decisions/voter-outcomes.md)
+- [The server runs its own WAL checkpoints](decisions/wal-checkpoints.md)
+
+## Measurements
+
+- [Baseline](measurements/baseline.md)
+- [Eight servers: 0.4.0 against 0.3.0 and the baseline](measurements/comparison-0.4.md)
+- [Eight servers: 0.3.0 against 0.2.0 and the baseline](measurements/eight-server-comparison.md)
+- [Fault scenarios on real processes](measurements/fault-scenarios.md)
+- [Fleet runs of 0.3.0](measurements/fleet-runs.md)
+- [Three missed latency targets: levers and floors](measurements/latency-floors.md)
+- [The lobby's remaining targets](measurements/lobby-targets.md)
+- [Figures on one machine](measurements/one-machine-figures.md)
+- [Power loss on separate machines](measurements/power-loss.md)
+- [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)
+- [Smaller storage faults](measurements/storage-observations.md)
+- [Comparing latency policies in virtual time](measurements/virtual-latency.md)
+
+## Reviews
+
+- [Review of the tests that 0.4.0 changed](reviews/changed-tests-0.4.md)
+- [Review of the tests that 0.5.0 changed](reviews/changed-tests-0.5.md)
+- [Eleventh review of release 0.4.0](reviews/eleventh-review.md)
+- [The independent check after the last fixes](reviews/final-independent-check.md)
+- [The independent check of the two-phase ledger](reviews/independent-check-0.4.md)
+- [Independent check of the promises](reviews/independent-check.md)
+- [Leads and smaller observations about the clients and pages](reviews/leads-clients.md)
+- [Leads of the ledger](reviews/leads-ledger.md)
+- [Leads on the lobby](reviews/leads-lobby.md)
+- [Leads about the tools and the evidence](reviews/leads-tools.md)
+- [Ninth review of release 0.4.0](reviews/ninth-review.md)
+- [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
+- [Mutation testing of the protocol package](reviews/protocol-mutations.md)
+- [The last checks of 0.5.0](reviews/release-0.5-checks.md)
+- [Reviews of release 0.4.0](reviews/reviews-0.4.md)
+- [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
+- [Tenth review](reviews/tenth-review.md)
+- [Walk-through as a new user](reviews/user-walk-through.md)
+- [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
+
+## Bugs without an id
+
+- [Tests that failed only sometimes](bugs/flaky-tests.md)
+- [A search for races in the real-time tests of 0.5.0](bugs/paused-test-runs.md)
+- [Failures that took 10,000 seeds to find](bugs/rare-seeds.md)
