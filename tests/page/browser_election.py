@@ -15,8 +15,8 @@ from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.ballot_layout import Choice
-from ruvera.election.credentials import format_code
-from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
+from ruvera.election.credentials import Credential, format_code
+from ruvera.election.manifest import Manifest, ServerInfo, encode_manifest, load_manifest
 from ruvera.page import local_server
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
@@ -29,7 +29,23 @@ HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
 ORGANIZATION = "Riverside <Housing> Cooperative"
 GRACE_S = 30
 AMENDMENT_TIMEOUT_S = 60
+DEPOSIT_TIMEOUT_S = 60
 ROLL_SIZE = 400
+
+
+async def deposit_ballot(manifest: Manifest, credential: Credential, choice: Choice) -> None:
+    proven = asyncio.Event()
+    client = VoterClient(
+        manifest,
+        None,
+        credential,
+        MemoryStateStore(),
+        on_progress=lambda progress: progress.deposit_proof and proven.set(),
+    )
+    cast = asyncio.create_task(client.cast(choice))
+    await asyncio.wait_for(proven.wait(), DEPOSIT_TIMEOUT_S)
+    cast.cancel()
+    await asyncio.wait([cast])
 
 
 class Controller(ElectionController):
@@ -41,6 +57,16 @@ class Controller(ElectionController):
     async def cast_ballots(self, voter_indexes: list[int], choice: Choice) -> list[str]:
         credentials = list(map(self.cluster.get_credential, voter_indexes))
         return await cast_ballots(self.cluster.manifest, credentials, choice)
+
+    async def deposit_ballots(self, voter_indexes: list[int], choice: Choice) -> None:
+        """Cast each ballot alone, and leave as soon as its deposit is proven."""
+        for credential in map(self.cluster.get_credential, voter_indexes):
+            await deposit_ballot(self.cluster.manifest, credential, choice)
+
+    async def kill_trustees(self, trustee_indexes: list[int]) -> list[str]:
+        """Return the names of the killed trustees."""
+        await asyncio.gather(*(self.cluster.trustees[index].kill() for index in trustee_indexes))
+        return [self.cluster.manifest.trustees[index].name for index in trustee_indexes]
 
     async def open_ballots(self, voter_indexes: list[int]) -> None:
         self._open_clients = [
@@ -100,9 +126,16 @@ class Controller(ElectionController):
 
 
 async def run_election(
-    directory: Path, server_count: int, option_count: int, duration_s: int, ballot_type: str = ""
+    directory: Path,
+    server_count: int,
+    option_count: int,
+    duration_s: int,
+    ballot_type: str = "",
+    trustee_count: int = 0,
 ) -> None:
-    async with LocalCluster(directory, server_count, ROLL_SIZE, option_count) as cluster:
+    async with LocalCluster(
+        directory, server_count, ROLL_SIZE, option_count, trustee_count=trustee_count
+    ) as cluster:
         template_path = directory / "prepared/manifest-template.json"
         template = msgspec.structs.replace(
             load_manifest(template_path),
@@ -124,5 +157,5 @@ async def run_election(
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory(prefix="ruvera-browser-") as temporary_directory:
-        arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:]]
+        arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:5], *map(int, sys.argv[5:])]
         asyncio.run(run_election(Path(temporary_directory), *arguments))

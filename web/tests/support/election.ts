@@ -28,12 +28,18 @@ export async function startElection({
   durationS = 86_400,
   // A key of BALLOT_TYPES in tests/page/ballot_types.py, which replaces `optionCount`.
   ballotType = "",
+  trusteeCount = 0,
   moduleName = "tests.page.browser_election",
   checkoutDirectory = REPOSITORY_DIRECTORY,
 } = {}) {
   const python = startPythonModule(
     moduleName,
-    [serverCount, optionCount, durationS, ...(ballotType ? [ballotType] : [])],
+    [
+      serverCount,
+      optionCount,
+      durationS,
+      ...(ballotType || trusteeCount ? [ballotType, trusteeCount] : []),
+    ],
     checkoutDirectory,
   );
   const { codes, ...description } = await python.receiveValue<Description>();

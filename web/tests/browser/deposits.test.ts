@@ -1,0 +1,147 @@
+/** Members who vote alone in an election with trustees. */
+
+import type { Page } from "playwright-core";
+import { expect, onTestFinished, test, vi } from "vitest";
+import {
+  checkScreen,
+  clickButton,
+  confirmOwner,
+  openDevice,
+  readStoredStates,
+  reviewChoice,
+  waitForHeading,
+} from "../support/browser.ts";
+import { startElection, startSuite } from "../support/election.ts";
+import { runRuvera } from "../support/python.ts";
+
+const TRUSTEE_COUNT = 4;
+const PYTHON_VOTER_COUNT = 8;
+const COUNTED_ELECTION_DURATION_S = 60;
+const MOTION_COUNT = 13;
+const DEPOSITED = "Your ballot is deposited";
+const PENDING = "No receipt yet";
+
+const { browser, election } = await startSuite({ trusteeCount: TRUSTEE_COUNT });
+
+async function depositChoice(page: Page, link: string): Promise<void> {
+  await reviewChoice(page, link, 1);
+  await clickButton(page, "Cast my ballot");
+  await waitForHeading(page, DEPOSITED);
+}
+
+async function depositReferenceBallot(page: Page, link: string, option: number): Promise<void> {
+  await page.goto(link);
+  for (let index = 0; index < MOTION_COUNT; index++) {
+    await page.getByRole("group").nth(index).getByRole("radio").nth(option).check();
+  }
+  await page.getByLabel(`Candidate ${option}`, { exact: true }).check();
+  await clickButton(page, "Review my choices");
+  await clickButton(page, "Cast my ballot");
+  await waitForHeading(page, DEPOSITED);
+}
+
+test("a member deposits the reference ballot, leaves, and gets the receipt in a new profile", async () => {
+  const openTab = () => openDevice(browser);
+  // Profiles are slow to start, so they start before the election's clock does.
+  const [leavingPage, stayingPage, waitingPage, laterPage] = await Promise.all([
+    openTab(),
+    openTab(),
+    openTab(),
+    openTab(),
+  ]);
+  const counted = await startElection({
+    ballotType: "reference",
+    trusteeCount: TRUSTEE_COUNT,
+    durationS: COUNTED_ELECTION_DURATION_S,
+  });
+  onTestFinished(counted.stop);
+  const { url: siteUrl } = await counted.publishSite();
+  const voter = counted.allocateVoter(siteUrl);
+  await depositReferenceBallot(leavingPage, voter.link, 1);
+  const onDialog = vi.fn();
+  leavingPage.on("dialog", onDialog);
+  await Promise.all([
+    leavingPage.waitForEvent("close"),
+    leavingPage.close({ runBeforeUnload: true }),
+  ]);
+  expect(onDialog).not.toHaveBeenCalled();
+
+  await depositReferenceBallot(stayingPage, counted.allocateVoter(siteUrl).link, 2);
+  await waitingPage.goto(voter.link);
+  await waitForHeading(waitingPage, PENDING);
+  const indexes = Array.from({ length: PYTHON_VOTER_COUNT }, () => counted.allocateVoter().index);
+  const pythonAnswers = [...Array.from({ length: MOTION_COUNT }, () => [0]), [0]];
+  await counted.callController("deposit_ballots", indexes, pythonAnswers);
+
+  await waitForHeading(stayingPage, "Your ballot is saved");
+  await waitForHeading(waitingPage, "You have already voted");
+  await laterPage.goto(voter.link);
+  await waitForHeading(laterPage, "You have already voted");
+  expect(await laterPage.locator(".receipt").innerText()).toMatch(/Group size\s+10\n/i);
+  const output = await vi.waitFor(
+    () => runRuvera(["result", "--election", counted.electionDirectory, "--json"]),
+    { timeout: 120_000, interval: 3000 },
+  );
+  const { questions } = JSON.parse(output) as { questions: { counts: number[] }[] };
+  expect(questions.map(({ counts }) => counts.slice(0, 3))).toEqual(
+    pythonAnswers.map(() => [PYTHON_VOTER_COUNT, 1, 1]),
+  );
+}, 400_000);
+
+test("a deposit survives a reload, a second tab and the clearing of the page", async () => {
+  const page = await openDevice(browser);
+  const { link, code } = election.allocateVoter();
+  await depositChoice(page, link);
+  await page.getByText("Your ballot is deposited, and you may leave. It is saved once").waitFor();
+  expect(await page.locator(".success").count()).toBe(0);
+  await checkScreen(page, "deposited");
+  const [state] = (await readStoredStates(page)) as [{ deposit: unknown }];
+  expect(state).toMatchObject({ is_exclusive: true, deposit: expect.any(Array) as unknown });
+
+  await page.reload();
+  await confirmOwner(page, code);
+  await waitForHeading(page, DEPOSITED);
+  const secondTab = await page.context().newPage();
+  await secondTab.goto(link);
+  await secondTab.getByText("Another tab of this browser").waitFor();
+  await page.close();
+  await waitForHeading(secondTab, DEPOSITED);
+  expect(await readStoredStates(secondTab)).toMatchObject([{ deposit: state.deposit }]);
+
+  await clickButton(secondTab, "Finish and clear this page");
+  await waitForHeading(secondTab, "Enter your voting code");
+  expect(await readStoredStates(secondTab)).toMatchObject([
+    { is_exclusive: true, deposit_count: 1, deposit: null, attempt: null, cast_at_s: null },
+  ]);
+});
+
+test("a returning member learns what the deposit waits for, and that it may count instead", async () => {
+  const { link } = election.allocateVoter();
+  const [firstPage, page] = await Promise.all([openDevice(browser), openDevice(browser)]);
+  await depositChoice(firstPage, link);
+  await firstPage.close();
+  await page.goto(link);
+  await waitForHeading(page, PENDING);
+  await page.getByText("waiting for those of other members").waitFor();
+  await checkScreen(page, "pending-deposit");
+
+  await clickButton(page, "Vote again");
+  await page.getByRole("radio").first().check();
+  await clickButton(page, "Review my choice");
+  await clickButton(page, "Cast my ballot");
+  await page.getByText("An earlier ballot with this code may count instead.").waitFor();
+  await checkScreen(page, "earlier-deposit");
+});
+
+test("both pages name the trustees that a deposit waits for", async () => {
+  const { link } = election.allocateVoter();
+  const [page, statusPage] = await Promise.all([openDevice(browser), openDevice(browser)]);
+  const names = await election.callController<string[]>("kill_trustees", [1, 3]);
+  await depositChoice(page, link);
+  const text = `Deposited ballots are waiting for these trustees: ${names.join(", ")}.`;
+  await page.getByText(text).waitFor();
+  await statusPage.goto(`${election.siteUrl}status.html`);
+  await statusPage.getByText(text).waitFor();
+  await statusPage.getByText(/Deposited ballots that have no receipt yet: [1-3]\./).waitFor();
+  await checkScreen(statusPage, "status-deposits");
+});
