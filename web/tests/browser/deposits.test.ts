@@ -11,10 +11,11 @@ import {
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
-import { startElection, startSuite } from "../support/election.ts";
+import { CLUSTER_SIZE, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
 const TRUSTEE_COUNT = 4;
+const RESERVE_SIZE = 12;
 const PYTHON_VOTER_COUNT = 8;
 const COUNTED_ELECTION_DURATION_S = 60;
 const MOTION_COUNT = 13;
@@ -133,6 +134,18 @@ test("a returning member learns what the deposit waits for, and that it may coun
   await checkScreen(page, "earlier-deposit");
 });
 
+test("a member with a fallback deposit who stays is counted in a peer cluster", async () => {
+  const indexes = Array.from({ length: RESERVE_SIZE }, () => election.allocateVoter().index);
+  await election.callController("deposit_ballots", indexes, 0);
+  const page = await openDevice(browser);
+  const voter = election.allocateVoter();
+  await depositChoice(page, voter.link);
+  expect(await readStoredStates(page)).toMatchObject([{ is_exclusive: false, deposit_count: 1 }]);
+  await election.castPythonBallots(CLUSTER_SIZE - 1);
+  await waitForHeading(page, "Your ballot is saved");
+  expect(await election.countBallots(voter.index)).toBe(1);
+});
+
 test("both pages name the trustees that a deposit waits for", async () => {
   const { link } = election.allocateVoter();
   const [page, statusPage] = await Promise.all([openDevice(browser), openDevice(browser)]);
@@ -142,6 +155,6 @@ test("both pages name the trustees that a deposit waits for", async () => {
   await page.getByText(text).waitFor();
   await statusPage.goto(`${election.siteUrl}status.html`);
   await statusPage.getByText(text).waitFor();
-  await statusPage.getByText(/Deposited ballots that have no receipt yet: [1-3]\./).waitFor();
+  await statusPage.getByText(/Deposited ballots that have no receipt yet: [1-9]\d*\./).waitFor();
   await checkScreen(statusPage, "status-deposits");
 });

@@ -53,6 +53,12 @@ test("a replaced code's unresolved seat counts as an exposure", async () => {
   expect(await getExposureCount()).toBe(1);
 });
 
+test("a replaced code's exclusive deposit still forbids a deal", async () => {
+  const state = createDeviceState(manifest.digest, credential.voterIndex);
+  await saveOtherState(encodeDeviceState({ ...state, is_exclusive: true, deposit_count: 1 }));
+  expect(await restoreState()).toMatchObject({ is_exclusive: true, deposit_count: 1 });
+});
+
 test("a damaged state under another code exposes nobody else", async () => {
   await saveOtherState(Uint8Array.of(1));
   expect(await getExposureCount()).toBe(0);
