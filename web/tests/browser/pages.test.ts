@@ -124,6 +124,9 @@ describe("voter page", () => {
       "began_in_time",
       "cast_id",
       "receipt_at_s",
+      "deposit",
+      "deposit_count",
+      "is_exclusive",
     ];
     expect(Object.keys(getItem(await readStoredStates(page), 0) as object)).toEqual(fieldNames);
     await election.castPythonBallots();
