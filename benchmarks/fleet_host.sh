@@ -4,7 +4,7 @@
 #   fleet_host.sh server INDEX [kill|pause:AT_S:DURATION_S ...]
 #   fleet_host.sh trustee INDEX [kill|pause:AT_S:DURATION_S ...]
 #   fleet_host.sh devices INDEX/COUNT (TRACE_FILE | option of ruvera trace ...)
-#   fleet_host.sh observer
+#   fleet_host.sh observer [--without-trustees]
 set -euo pipefail
 : "${PREPARED:?}" "${OPENS_AT:?}" "${CLOSE_S:?}" "${GRACE_S:?}" "${RUN_DIRECTORY:?}" "${REPORT_DIRECTORY:?}"
 # Servers outlast the longest cast and the receipt look-ups of the shards.
@@ -55,6 +55,6 @@ devices)
     if [[ -f $3 ]]; then ln -s "$3" trace.csv; else ruvera trace "${@:3}" --output trace.csv; fi
     run_and_copy_report simulate --trace trace.csv --shard "$2"
     ;;
-observer) run_and_copy_report fleet observe ;;
+observer) run_and_copy_report fleet observe "${@:2}" ;;
 *) echo "the role is $1, expected server, trustee, devices or observer" >&2 && exit 2 ;;
 esac

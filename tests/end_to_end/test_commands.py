@@ -41,7 +41,7 @@ def test_demo_writes_a_consistent_history_and_a_verifiable_record(tmp_path):
     output = run_ruvera(tmp_path, "demo --voters 150 --output run")
     assert list_process_ids(tmp_path) == []
     histories = read_json_lines(tmp_path / "run/history.jsonl")
-    assert [history["row_index"] for history in histories] == list(range(150))
+    assert [history["row_index"] for history in histories] == list(range(151))
     choices = {digest: item["choice"] for item in histories for digest in item["commitments"]}
     subtotals = read_json_lines(tmp_path / "run/subtotals.jsonl")
     counts = Counter(choices[digest] for item in subtotals for digest in item["commitments"])
@@ -52,6 +52,7 @@ def test_demo_writes_a_consistent_history_and_a_verifiable_record(tmp_path):
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert all(summary[name] > 0 for name in SUMMARY_FIGURES)
     assert summary["honest_connected_without_receipt_count"] == 0
+    assert "The lone ballot is counted" in output
     run_ruvera(tmp_path, "verify run/record")
     assert "exists" in run_ruvera(tmp_path, "demo --output run", expected_exit_code=1)
 
@@ -110,3 +111,4 @@ def test_fleet_of_two_shards_merges_to_an_exact_count(tmp_path):
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
     assert summary["device_count"] == len((tmp_path / "trace.csv").read_text().splitlines()) - 1
     assert summary["stored_ballot_count"] >= summary["receipt_count"] >= 60
+    assert 0 < summary["peer_share"] < 1

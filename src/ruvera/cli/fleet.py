@@ -10,10 +10,14 @@ from ruvera.election.manifest import DEFAULT_GRACE_S, load_manifest
 from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE
 from ruvera.simulator import election_setup
+from ruvera.simulator.checker import Violation
 from ruvera.simulator.fleet import run_observer
 from ruvera.simulator.fleet_report import merge_fleet_reports, read_fleet_reports
+from ruvera.simulator.output import create_output_directory
 from ruvera.simulator.questions import build_default_question
-from ruvera.simulator.tasks import run_interruptibly
+from ruvera.simulator.server_process import watch_for_crashes
+from ruvera.simulator.tasks import run_interruptibly, run_with_background
+from ruvera.simulator.trustee_processes import start_fleet_trustees
 from ruvera.simulator.workload import read_rows
 
 _output_option = click.option(
@@ -97,11 +101,28 @@ def stamp_manifest(
 @click.option(
     "--election", "election_path", type=EXISTING_PATH, required=True, help="Election directory."
 )
+@click.option(
+    "--without-trustees", "omits_trustees", is_flag=True, help="The trustees run elsewhere."
+)
+@support.seed_option
 @_output_option
-def observe_fleet(election_path: Path, output_directory: Path) -> None:
-    """Probe all servers until they have a result. Run it on one machine."""
-    observer = run_observer(load_manifest(election_path), output_directory, click.echo)
-    support.exit_on_violations(run_interruptibly(observer))
+def observe_fleet(
+    election_path: Path, omits_trustees: bool, seed: int, output_directory: Path
+) -> None:
+    """Run the trustees, and probe all servers until they have a result. Run it on one machine."""
+    manifest = load_manifest(election_path)
+    election_directory = election_path if election_path.is_dir() else election_path.parent
+    trustee_count = 0 if omits_trustees else manifest.trustee_count
+    create_output_directory(output_directory)
+
+    async def observe_with_trustees() -> list[Violation]:
+        async with start_fleet_trustees(
+            trustee_count, election_directory, seed, output_directory
+        ) as trustees:
+            observer = run_observer(manifest, output_directory, click.echo)
+            return await run_with_background(observer, watch_for_crashes(trustees))
+
+    support.exit_on_violations(run_interruptibly(observe_with_trustees()))
 
 
 @manage_fleet.command("merge")

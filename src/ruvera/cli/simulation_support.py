@@ -19,7 +19,7 @@ from ruvera.simulator.workload import MAX_DURATION_S
 from ruvera.text.count_format import format_count
 
 MAX_LOCAL_SERVER_COUNT = 400
-DEFAULT_TRUSTEE_COUNT = 0
+DEFAULT_TRUSTEE_COUNT = 4
 
 
 class FiniteRange(click.FloatRange):

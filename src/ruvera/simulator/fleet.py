@@ -101,7 +101,6 @@ async def run_observer(
     manifest: Manifest, output_directory: Path, print_line: Callable[[str], None]
 ) -> list[Violation]:
     """Probe all servers until they have a result, and judge the servers' side of the run."""
-    create_output_directory(output_directory)
     log = ProgressLog(manifest, print_line)
     close_s = manifest.closes_at_s - manifest.opens_at_s
     key_generation_s = None

@@ -10,7 +10,6 @@ from typing import Self
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest
 from ruvera.election.question import Question
-from ruvera.errors import RuveraError
 from ruvera.server.admission import raise_descriptor_limit
 from ruvera.server.storage import initialize_data_directory
 from ruvera.simulator.election_setup import (
@@ -18,7 +17,6 @@ from ruvera.simulator.election_setup import (
     derive_credential,
     derive_roll,
     get_key_directory,
-    get_trustee_key_directory,
     prepare_election,
     stamp_election,
 )
@@ -26,12 +24,12 @@ from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.processes import reserve_port
 from ruvera.simulator.questions import build_default_question
 from ruvera.simulator.schedule import SHORT_GRACE_S
-from ruvera.simulator.server_process import LOOPBACK_HOST, ServerProcess
+from ruvera.simulator.server_process import LOOPBACK_HOST, ServerProcess, watch_for_crashes
 from ruvera.simulator.tasks import run_with_background
+from ruvera.simulator.trustee_processes import create_trustee_processes
 from ruvera.simulator.workload import REGION_COUNT
 
 _OPEN_TIMEOUT_S = 600
-_CRASH_CHECK_INTERVAL_S = 0.2
 
 
 class LocalCluster:
@@ -76,16 +74,13 @@ class LocalCluster:
             )
             for index in range(server_count)
         ]
-        self.trustees = [
-            ServerProcess(
-                "ruvera.simulator.trustee_main",
-                self.election_directory,
-                get_trustee_key_directory(self._prepared_directory, index),
-                directory / "data" / f"trustee-{index}",
-                self._log_directory / f"trustee-{index}.log",
-            )
-            for index in range(trustee_count)
-        ]
+        self.trustees = create_trustee_processes(
+            trustee_count,
+            self._prepared_directory,
+            self.election_directory,
+            directory / "data",
+            self._log_directory,
+        )
         self.processes = [*self.servers, *self.trustees]
 
     async def __aenter__(self) -> Self:
@@ -143,11 +138,7 @@ class LocalCluster:
 
     async def watch_for_crashes(self) -> None:
         """Run until cancelled, or raise RuveraError when a process exits by itself."""
-        while True:
-            for process in self.processes:
-                if description := process.describe_crash():
-                    raise RuveraError(description)
-            await asyncio.sleep(_CRASH_CHECK_INTERVAL_S)
+        await watch_for_crashes(self.processes)
 
     async def _kill_processes(self) -> None:
         await asyncio.gather(*(process.kill() for process in self.processes))

@@ -2,8 +2,10 @@
 
 import asyncio
 import signal
+from collections.abc import Sequence
 from pathlib import Path
 
+from ruvera.errors import RuveraError
 from ruvera.simulator.processes import (
     HEAL_COMMAND,
     PARTITION_COMMAND,
@@ -15,6 +17,7 @@ from ruvera.simulator.processes import (
 
 LOOPBACK_HOST = "127.0.0.1"
 _LOG_EXCERPT_LENGTH = 1500
+_CRASH_CHECK_INTERVAL_S = 0.2
 
 
 class ServerProcess:
@@ -71,3 +74,12 @@ class ServerProcess:
         excerpt = self.log_path.read_text(errors="replace")[-_LOG_EXCERPT_LENGTH:]
         code = self._process.returncode
         return f"{self.log_path.stem} exited with code {code}; {self.log_path}:\n{excerpt}"
+
+
+async def watch_for_crashes(processes: Sequence[ServerProcess]) -> None:
+    """Run until cancelled, or raise RuveraError when one of `processes` exits by itself."""
+    while True:
+        for process in processes:
+            if description := process.describe_crash():
+                raise RuveraError(description)
+        await asyncio.sleep(_CRASH_CHECK_INTERVAL_S)
