@@ -76,6 +76,8 @@ class DepositModel:
                 (exclusive if is_exclusive else fallback).append(voter)
         limit, kept_count = self.max_per_kind, self.compute_reserve_size()
         is_all_available = len(exclusive) + len(fallback) == len(self.pending)
+        if len(fallback) > limit and any(map(self.is_exclusive, fallback)):
+            is_all_available = False
         if (has_statements or self.has_grace_ended) and is_all_available and not self.clusters:
             kept_count, covered_count = 0, limit
             while (

@@ -294,3 +294,17 @@ def count_executed_lines(pending_count):
 def test_work_of_an_entry_does_not_grow_with_the_pending_deposits():
     count_executed_lines(50)  # Fills the caches.
     assert count_executed_lines(450) < count_executed_lines(50) + 400
+
+
+@pytest.mark.parametrize(("fallback_count", "is_accepted"), [(490, True), (501, False)])
+def test_false_fallback_checks_cannot_spend_the_reserve_of_a_later_set(fallback_count, is_accepted):
+    ledger = open_deposit_ledger(600)
+    deposit_and_check(ledger, range(20))
+    deposit_and_check(ledger, range(20, 20 + fallback_count), is_exclusive=False)
+    checks = ledger.create_checks(3, exclusive=range(10), fallback=range(10, 20 + fallback_count))
+    assert ledger.append_entry(checks).is_accepted
+    ledger.end_grace()
+    assert ledger.append_entry(SetOpened((0, 1, 3))).is_accepted == is_accepted
+    while ledger.open_set():
+        pass
+    assert not ledger.state.deposits.pending

@@ -202,6 +202,18 @@ class DepositState:
         choices = combinations(indexes, self._manifest.trustee_threshold)
         return max(choices, key=rank_trustees, default=())
 
+    def can_take_all(self, trustees: Sequence[int]) -> bool:
+        """Return whether sets of `trustees` can take every pending deposit.
+
+        If the fallbacks need several sets, no exclusive deposit may be among them. One trustee's
+        false checks could otherwise put the whole reserve into the first.
+        """
+        counts = self.pending.count_available(trustees)
+        return sum(counts) == len(self.pending) and (
+            counts.fallback_count <= self._max_per_kind
+            or counts.exclusive_count == self.pending.exclusive_count
+        )
+
     def count_members(self, trustees: Sequence[int], is_unlocked: bool) -> AvailableCounts | None:
         """Return how many deposits of each kind the next set takes, or None if it cannot open."""
         available, limit = self.pending.count_available(trustees), self._max_per_kind

@@ -311,9 +311,8 @@ class ElectionState:
         return self.deposits.get_deposit(voter_index) is not None
 
     def can_unlock_reserve(self, trustees: Sequence[int]) -> bool:
-        """Return whether no cluster is open, and a set of `trustees` can take every deposit."""
-        pending = self.deposits.pending
-        return not self.open_clusters and sum(pending.count_available(trustees)) == len(pending)
+        """Return whether no cluster is open, and sets of `trustees` can take every deposit."""
+        return not self.open_clusters and self.deposits.can_take_all(trustees)
 
     def create_unlocking_entry(
         self, trustees: tuple[int, ...], statements: Statements = ()

@@ -48,11 +48,15 @@ class VerifiedDeposit:
 
 
 def compute_deposit_digest(manifest_digest: bytes, public: PublicDeposit) -> bytes:
-    """Return the digest that the join's key signs, and by which the ledger names the deposit."""
+    """Return the digest that the join's key signs, and by which the ledger names the deposit.
+
+    It covers the join's signature, since a withdrawn key could otherwise sign an invalid copy.
+    """
     return hash_fields(
         "deposit",
         manifest_digest,
         compute_join_id(manifest_digest, public.join.header),
+        public.join.header.signature,
         int(public.is_exclusive),
         public.commitments,
         public.ephemeral_key,

@@ -172,7 +172,7 @@ class DepositCopy:
         for deposit in deposits:
             if (item := items.get(deposit.digest)) is None:
                 continue
-            # The digest covers no signature, so a failure may be the fault of `server` alone.
+            # The digest omits `signature`, so a failure may be the fault of `server` alone.
             with suppress(VerificationError):
                 held = self._verify_share(deposit, item)
                 if held.is_complete or deposit.number not in self.held_deposits:

@@ -24,6 +24,7 @@ export function computeDepositDigest(
     "deposit",
     manifestDigest,
     computeJoinId(manifestDigest, publicPart.join.header),
+    publicPart.join.header.signature,
     Number(publicPart.isExclusive),
     publicPart.commitments,
     publicPart.ephemeralKey,

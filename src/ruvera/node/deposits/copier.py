@@ -146,7 +146,7 @@ class DepositCopier:
         for deposit in message.deposits[:MAX_DEPOSIT_BATCH_COUNT]:
             digest = compute_deposit_digest(context.manifest.digest, deposit.public)
             if digest in self._searches:
-                summarize_deposit(context, deposit)  # The digest covers no signature.
+                summarize_deposit(context, deposit)  # The digest omits `signature`.
                 deposits[digest] = deposit
         for digest in deposits:
             del self._searches[digest]

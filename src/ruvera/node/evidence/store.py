@@ -190,7 +190,9 @@ class EvidenceStore:
             digests = (entry.subtotal.draft_digest, entry.completion_digest or b"")
             self._end_cluster(entry.subtotal.cluster_id, digests)
         elif isinstance(entry, ClusterAborted):
-            self._end_cluster(entry.cluster_id, ())
+            # A cluster can be adopted under a later set's ID, and then shares that set's keys.
+            if not self._context.state.deposits.is_set(entry.cluster_id):
+                self._end_cluster(entry.cluster_id, ())
         elif isinstance(entry, (ClusterOpened, ClusterReassigned)):
             for message in self._deferred.pop(entry.coordinator, ()):
                 handle_message = partial(self._handle_deferred, entry.coordinator, message)
