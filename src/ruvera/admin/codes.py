@@ -31,7 +31,7 @@ from ruvera.election.roll import (
 )
 from ruvera.errors import InputError
 
-_LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
+LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
 
 def check_private_path(path: Path, election_directory: Path) -> None:
@@ -59,7 +59,7 @@ def validate_page_url(page_url: str) -> None:
         parts = urlsplit(page_url)
     except ValueError as error:
         raise InputError(f"page URL {page_url!r} is malformed: {error}") from error
-    schemes = ("http", "https") if parts.hostname in _LOOPBACK_HOSTS else ("https",)
+    schemes = ("http", "https") if parts.hostname in LOOPBACK_HOSTS else ("https",)
     if parts.scheme not in schemes or not parts.hostname or "#" in page_url or " " in page_url:
         raise InputError(f"page URL {page_url!r} must start with https:// and have no '#' or space")
 

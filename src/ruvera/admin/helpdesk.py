@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from enum import Enum
 from functools import cache, partial
-from itertools import islice
+from itertools import filterfalse, islice
 from pathlib import Path
 
 from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
@@ -111,29 +111,43 @@ def find_amended_members(
     return member_ids
 
 
+class NonVoterFilter:
+    """Selects the members with neither a counted ballot nor a deposit in `voted_flags`."""
+
+    def __init__(self, codes: CodesFile, log: AmendmentLog, voted_flags: bytes) -> None:
+        self._log = log
+        self._voted_flags = voted_flags
+        self._list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
+
+    def get_status(self, row: CodeRow, *, checks_code: bool) -> CodeStatus | None:
+        """Return the status of a non-voter's code, or None if the member has voted."""
+        voter_index = row.find_voter_index(self._log)
+        if voter_index is not None and self._has_voted(voter_index):
+            return None
+        status = get_code_status(self._log, row, self._list_unknown_indexes)
+        return CodeStatus.DAMAGED if checks_code and not has_valid_checksum(row.code) else status
+
+    def count_unknown_additions(self) -> Counter[CodeStatus]:
+        """Return the statuses of the non-voters who have no row in the codes files."""
+        indexes = filterfalse(self._has_voted, self._list_unknown_indexes())
+        return Counter(CodeStatus.UNKNOWN_ADDITION for _ in indexes)
+
+    def _has_voted(self, voter_index: int) -> bool:
+        # A member who was added after `voted_flags` was fetched has no flag.
+        return any(self._voted_flags[voter_index : voter_index + 1])
+
+
 def write_non_voters(
     codes: CodesFile, log: AmendmentLog, voted_flags: bytes, path: Path, *, includes_codes: bool
 ) -> tuple[list[Path], Counter[CodeStatus]]:
     """Write the non-voters with a valid code. Return the paths and all non-voters' statuses."""
     codes.check_parts(log.manifest.roll_size)
-    status_counts: Counter[CodeStatus] = Counter()
-    list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
-
-    def has_voted(voter_index: int) -> bool:
-        # A member who was added after `voted_flags` was fetched has no flag.
-        return any(voted_flags[voter_index : voter_index + 1])
-
-    status_counts.update(
-        CodeStatus.UNKNOWN_ADDITION for index in list_unknown_indexes() if not has_voted(index)
-    )
+    non_voters = NonVoterFilter(codes, log, voted_flags)
+    status_counts = non_voters.count_unknown_additions()
 
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():
-            voter_index = row.find_voter_index(log)
-            if voter_index is None or not has_voted(voter_index):
-                status = get_code_status(log, row, list_unknown_indexes)
-                if includes_codes and not has_valid_checksum(row.code):
-                    status = CodeStatus.DAMAGED
+            if status := non_voters.get_status(row, checks_code=includes_codes):
                 status_counts[status] += 1
                 if status is CodeStatus.VALID:
                     yield row.cells if includes_codes else remove_secrets(row.cells)

@@ -23,6 +23,7 @@ COMMANDS = {
     "trace": "ruvera.cli.trace:write_trace",
     "export": "ruvera.cli.export:export_election",
     "keys": "ruvera.cli.keys:keys_group",
+    "mail": "ruvera.cli.mail:mail_group",
     "manifest": "ruvera.cli.manifest:manifest_group",
     "mirror": "ruvera.cli.mirror:run_mirror",
     "roll": "ruvera.cli.roll:roll_group",

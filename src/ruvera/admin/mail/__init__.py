@@ -1,0 +1,1 @@
+"""Sends members their codes by email."""

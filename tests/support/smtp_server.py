@@ -1,0 +1,96 @@
+"""A real SMTP server on loopback, whose replies a test scripts."""
+
+import asyncio
+import socket
+import ssl
+import threading
+from collections import defaultdict
+from email import message_from_bytes, policy
+
+import trustme
+from aiosmtpd.smtp import SMTP, AuthResult
+
+USERNAME, PASSWORD = "officer", "correct horse battery"
+DISCONNECT, ACCEPT_AND_DISCONNECT = "disconnect", "accept and disconnect"
+
+
+class SmtpServer:
+    """Serves from a thread until `stop_server`, with a certificate of `authority` for `name`.
+
+    `rcpt_replies[address]` and `data_replies[address]` are consumed one for each attempt, and the
+    server then accepts. `on_message(address)` is awaited before the reply to an accepted message.
+    """
+
+    def __init__(self, security="starttls", name="127.0.0.1", requires_login=False):
+        self.authority = trustme.CA()
+        self.envelopes = []
+        self.rcpt_replies, self.data_replies = defaultdict(list), defaultdict(list)
+        self.on_message = None
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        self.authority.issue_cert(name).configure_cert(context)
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.port = listener.getsockname()[1]
+        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+        self._loop = self._runner.get_loop()
+
+        def create_protocol():
+            return SMTP(
+                self,
+                hostname="localhost",
+                enable_SMTPUTF8=True,
+                tls_context=context if security == "starttls" else None,
+                authenticator=_authenticate_user,
+                auth_required=requires_login,
+                loop=self._loop,
+            )
+
+        self._server = self._loop.run_until_complete(
+            self._loop.create_server(
+                create_protocol, sock=listener, ssl=context if security == "tls" else None
+            )
+        )
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def stop_server(self):
+        if self._thread.is_alive():
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._server.close()
+            self._runner.close()
+
+    def list_recipients(self):
+        return sorted(address for envelope in self.envelopes for address in envelope.rcpt_tos)
+
+    def list_messages(self, address):
+        return [
+            message_from_bytes(envelope.original_content, policy=policy.SMTPUTF8)
+            for envelope in self.envelopes
+            if envelope.rcpt_tos == [address]
+        ]
+
+    async def handle_RCPT(self, server, _session, envelope, address, _options):
+        if self.rcpt_replies[address]:
+            return _apply_reply(server, self.rcpt_replies[address].pop(0))
+        envelope.rcpt_tos.append(address)
+        return "250 OK"
+
+    async def handle_DATA(self, server, _session, envelope):
+        [address] = envelope.rcpt_tos
+        reply = self.data_replies[address].pop(0) if self.data_replies[address] else "250 OK"
+        if reply in ("250 OK", ACCEPT_AND_DISCONNECT):
+            self.envelopes.append(envelope)
+            if self.on_message:
+                await self.on_message(address)
+        return _apply_reply(server, reply)
+
+
+def _apply_reply(server, reply):
+    if reply in (DISCONNECT, ACCEPT_AND_DISCONNECT):
+        server.transport.abort()
+    return reply
+
+
+def _authenticate_user(_server, _session, _envelope, _mechanism, credentials):
+    is_valid = tuple(credentials) == (USERNAME.encode(), PASSWORD.encode())
+    return AuthResult(success=is_valid, handled=False)
