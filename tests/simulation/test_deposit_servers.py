@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.deposit_entries import (
     DepositsAbandoned,
     DepositsRecorded,
     SetOpened,
     compute_abandonment_digest,
 )
+from ruvera.election.entries import encode_entry
 from ruvera.election.limits import compute_holder_count
 from ruvera.node.deposits import abandonment, holder
 from ruvera.node.deposits.copier import COPY_DELAY_S, SCAN_INTERVAL_S
@@ -19,6 +21,8 @@ from ruvera.node.deposits.messages import (
     UploadAttested,
 )
 from ruvera.node.deposits.monitor import TRUSTEE_TIMEOUT_S
+from ruvera.node.deposits.verification import summarize_deposit
+from ruvera.node.evidence.messages import StoreEvidence
 from ruvera.node.gateway import cast_deposits
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.protocol import frames
@@ -28,6 +32,7 @@ from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.standing_election import finish_standing_election
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.elections import OFFICER_KEY
+from tests.support.ledgers import create_resumption
 
 RESERVE_SIZE = 12
 
@@ -255,3 +260,41 @@ def test_deposits_are_abandoned_only_with_consent_and_after_a_stall(
     nodes[-1].deposits.abandonment.has_consent = not has_officer
     election.wait_until(lambda: election.get_state().tally, 30, "result")
     assert election.get_state().deposits.is_abandoned
+
+
+def test_skipped_deposits_free_the_senders_quota(election, monkeypatch):
+    batch_size = holder.compute_max_batch_size(election.manifest)
+    monkeypatch.setattr(holder, "MAX_UNRECORDED_BATCH_COUNT", 2 / batch_size)
+    node = election.world.hosts[0].program
+    for seed in range(5):
+        deposit = create_deposit(election, 0, seed=seed)
+        node.deposits.recorder.add_deposit(deposit, summarize_deposit(node.context, deposit))
+        election.world.run_for(0.5)
+    assert len(list_entries(election, DepositsRecorded)) == 5
+
+
+def test_deposits_and_the_members_of_an_open_cluster_are_counted_after_a_recovery(election):
+    world = election.world
+    election.schedule_close(600)
+    add_depositors(election, RESERVE_SIZE)
+    stalled_uploads = record_messages(election, StoreEvidence, lambda _: True)
+    members = election.add_devices(20, rtt_ms=70.0)
+    election.wait_until(lambda: stalled_uploads, 5, "open cluster")
+    world.run_for(0.3)
+    assert election.get_state().open_clusters
+    for host in world.hosts:
+        election.crash_server(host.index)
+    world.message_filters.pop()
+    for host in world.hosts:
+        record_recovery_consent(host.disk, election.manifest)
+        host.start()
+    election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
+    entry_count = len(election.ledger.entries)
+    world.run_for(20)
+    new_entries = (entry for _, entry, _ in election.ledger.entries[entry_count:])
+    assert not any(isinstance(entry, DepositsRecorded) for entry in new_entries)
+    resumption = encode_entry(create_resumption(election.get_state()))
+    world.hosts[0].program.context.replica.submit(resumption)
+    election.wait_until(lambda: all(item.deposit_s for item in members), 30, "deposits")
+    assert not finish_standing_election(election)
+    assert election.list_set_voters() == list(range(RESERVE_SIZE + 20))
