@@ -66,6 +66,13 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     recorder.add_valid("welcomes with a deposit at the close", welcome, welcome)
 
 
+def record_recovery(recorder: Recorder) -> None:
+    cluster, ledger = recorder.start_cluster(), recorder.ledger
+    cluster.collect_deals()
+    assert ledger.append_recovery(range(ledger.manifest.quorum)).is_accepted
+    recorder.add_valid("exclusion by a recovery", cluster.build_exclusion(), choice=0)
+
+
 def record_seated_deposits(recorder: Recorder) -> None:
     for name in ("own", "another"):
         cluster = recorder.start_cluster()
@@ -99,6 +106,7 @@ def generate_deposit_vectors() -> dict:
     recorder = Recorder(create_ledger)
     record_exclusive_deposit(recorder)
     record_seated_deposits(recorder)
+    record_recovery(recorder)
     record_exposed_deposit(recorder)
     election, key = recorder.ledger.election, recorder.ledger.state.election_key
     manifest, deposit = election.manifest, create_test_deposit(election, key, 0, 2)

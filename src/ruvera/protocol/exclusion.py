@@ -1,7 +1,7 @@
 """What the ledger entry that ends a seat shows about its ballot and its gateway."""
 
 from ruvera.election.cluster import verify_dissolve_proof
-from ruvera.election.entries import ClusterAborted, Entry, SubtotalCommitted
+from ruvera.election.entries import ClusterAborted, Entry, Recovered, SubtotalCommitted
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.device_state import Seat
@@ -27,6 +27,9 @@ def is_exposed_by(
             except VerificationError:
                 return True
             return False
+        case Recovered() if manifest.trustees:
+            # It aborts every cluster. An old one only makes the device deposit a fallback.
+            return True
         case SubtotalCommitted(subtotal=subtotal) if (
             subtotal.cluster_id == cluster.cluster_id and voter_index not in subtotal.voter_indexes
         ):
@@ -41,4 +44,4 @@ def may_be_gateway_fault(voter_index: int, entry: Entry) -> bool:
     """Return whether `entry`, which ends the seat, omits the voter or names it as a cause."""
     if isinstance(entry, ClusterAborted):
         return voter_index in (*entry.absent_voters, *entry.reported_voters)
-    return True
+    return not isinstance(entry, Recovered)

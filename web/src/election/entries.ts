@@ -21,6 +21,7 @@ const Subtotal = defineRecordPrefix({
 });
 
 const Entry = z.union([
+  defineRecordPrefix({ tag: z.literal("recovered") }),
   defineRecordPrefix({ tag: z.literal("election_opened"), electionKey: Bytes }),
   defineRecordPrefix({ tag: z.literal("subtotal_committed"), subtotal: Subtotal }),
   defineRecordPrefix({

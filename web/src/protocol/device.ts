@@ -641,7 +641,13 @@ export class Device {
   async #handleExclusion({ join }: Attempt, seat: Seat, frame: Excluded): Promise<Step> {
     const state = this.#state;
     const entry = await verifyProvenEntry(this.manifest, frame.entry);
-    const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
+    const isExposed = await isExposedBy(
+      this.manifest,
+      state.voter_index,
+      seat,
+      entry,
+      frame.certificate,
+    );
     state.exposure_count += Number(isExposed);
     state.attempt = null;
     if (this.#slotValues === null) return this.#finishCast("no_receipt");

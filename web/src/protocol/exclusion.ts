@@ -2,6 +2,7 @@
 
 import { equalBytes } from "../bytes.ts";
 import type { Entry } from "../election/entries.ts";
+import type { Manifest } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import type { Seat } from "./device-state.ts";
 import type { Certificate } from "./frames.ts";
@@ -12,6 +13,7 @@ import { isDissolved, verifyCertificate } from "./roster.ts";
  * Throws VerificationError if `entry` does not end the seat.
  */
 export async function isExposedBy(
+  manifest: Manifest,
   voterIndex: number,
   seat: Seat,
   entry: Entry,
@@ -21,6 +23,8 @@ export async function isExposedBy(
   if (entry.tag === "cluster_aborted" && equalBytes(entry.clusterId, cluster.clusterId)) {
     return !(await isDissolved(cluster, entry.dissolveProof));
   }
+  // It aborts every cluster. An old one only makes the device deposit a fallback.
+  if (entry.tag === "recovered" && manifest.trustees.length > 0) return true;
   if (
     entry.tag === "subtotal_committed" &&
     equalBytes(entry.subtotal.clusterId, cluster.clusterId) &&
@@ -34,6 +38,6 @@ export async function isExposedBy(
 
 /** Returns whether `entry`, which ends the seat, omits the voter or names it as a cause. */
 export function mayBeGatewayFault(voterIndex: number, entry: Entry): boolean {
-  if (entry.tag !== "cluster_aborted") return true;
+  if (entry.tag !== "cluster_aborted") return entry.tag !== "recovered";
   return [...entry.absentVoters, ...entry.reportedVoters].includes(voterIndex);
 }
