@@ -44,6 +44,12 @@ ballots it costs more disk: 24 KB for each waiting reference deposit, on every s
   A holder's full batch of 50 is not sliced, and took up to 51 ms.
 - A device that only waits for a set leaves the admitted casts. Otherwise lost trustees would fill the concurrency limit, and stop the peer clusters.
 
+## Recoveries
+
+A recovery aborts every cluster without a `cluster_aborted` entry. A test with an open cluster showed that its devices refused the `recovered` entry
+as an exclusion, and so never finished their cast. They now accept it as an exposing abort. They cannot tell whether it is older than their seat, but a replayed one
+only makes a device deposit a fallback, which a gateway can request anyway.
+
 ## Trustees' requests
 
 Signing each body would identify a trustee only after its request had waited among the readers'. A header token, signed once for each server, is checked

@@ -7,7 +7,13 @@ from ruvera.client.state_store import StateStore
 from ruvera.crypto.sharing import interpolate_vectors
 from ruvera.crypto.vector_sharing import sum_shares
 from ruvera.election.deposit_entries import SetConfirmed, SetOpened, SetReleased
-from ruvera.election.entries import ClusterAborted, ClusterOpened, SubtotalCommitted, decode_entry
+from ruvera.election.entries import (
+    ClusterAborted,
+    ClusterOpened,
+    Recovered,
+    SubtotalCommitted,
+    decode_entry,
+)
 from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import OpenSet
 from ruvera.node.node import TallyNode
@@ -39,7 +45,7 @@ class ObservedDeposit(NamedTuple):
 
 
 class DepositMonitor:
-    """Raises ViolationError. It assumes honest servers and no recovery."""
+    """Raises ViolationError. It assumes honest servers and no dropped commit."""
 
     def __init__(self, election: SimulatedElection) -> None:
         self.deposits: dict[bytes, ObservedDeposit] = {}  # by digest
@@ -169,7 +175,7 @@ class DepositMonitor:
 
     def _check_open_clusters(self, open_set: OpenSet) -> None:
         """Require that each member's clusters were aborted, or ended without it, before the set."""
-        voters, reservations = set(open_set.voter_indexes), {}
+        voters, reservations, counted_voters = set(open_set.voter_indexes), {}, set()
         for _, entry, verdict in self._election.ledger.entries[: open_set.opened_index]:
             if not verdict.is_accepted:
                 continue
@@ -178,10 +184,12 @@ class DepositMonitor:
                 reservations[entry.cluster_id] = reserved_voters & voters
             elif isinstance(entry, ClusterAborted):
                 reservations.pop(entry.cluster_id, None)
+            elif isinstance(entry, Recovered):
+                reservations.clear()
             elif isinstance(entry, SubtotalCommitted):
-                counted_voters = voters.intersection(entry.subtotal.voter_indexes)
-                reservations[entry.subtotal.cluster_id] = counted_voters
-        if overlap := sorted(set().union(*reservations.values())):
+                counted_voters |= voters.intersection(entry.subtotal.voter_indexes)
+                reservations.pop(entry.subtotal.cluster_id, None)
+        if overlap := sorted(counted_voters.union(*reservations.values())):
             raise ViolationError("P3", f"a set has the reserved or counted voters {overlap}")
 
     def _check_reservations(self, index: int, voters: Iterable[int]) -> None:
