@@ -48,7 +48,8 @@ refusals show that the ballot can never count.
 **`closed` keeps a seat's exposure.** The first version dropped the seat without counting it. A recovery can reopen voting, and that device would then
 have made an exclusive deposit of a ballot that may be in a released sum.
 
-**The Python client does not deposit without storage.** The design allowed that, with the protection of a new device. The client already stops at a failed
-write, names the cause, and works with `MemoryStateStore`. Continuing silently would let a restarted exclusive device deal.
+**After a failed write, the Python client deposits regardless.** The first version stopped, since a restarted exclusive device could then deal. But so can a new
+device, and the ledger covers both: no cluster reserves an exclusive depositor, and an abort turns a late deposit into a fallback. A deal is still sent only once
+it is stored, so no exposure is forgotten. A state that cannot be opened or read remains an error, since it may record an exposure.
 
 **One verifier for both kinds of evidence.** A set's draft has a tag, and its completion is a cluster's. Mirrors and the record's verifier call the same function.

@@ -47,8 +47,10 @@ Neither of the first two was added to the design's safety model, which has no wa
 2. **`officer_waived` abandons at the following `grace_ended`,** not at once. The officer can still resume after a waiver, and voting would then have gone on without deposits.
 3. **An unusable check can be followed by a usable one,** since a server may supply the deposit later. The reverse is ignored, so a replay cannot undo it.
 4. **The unlocked reserve is split.** "All if they fit, and otherwise at least ten" could take 500 of 505 exclusive deposits. A set now leaves ten for each later set that is needed and can be filled.
+   While the fallbacks need several sets, it stays locked for trustees who check an exclusive deposit as a fallback, since their set would take the later sets' ten.
 5. **The ledger has no roll, so it cannot compare a key with it.** A deposit or an opening names only keys that the officer granted, and attesters vouch for roll keys. That also saves 32 bytes for each deposit.
 6. **A leader can adopt a cluster under the next set's ID,** which is predictable. Rejecting the set as a duplicate would let it block every set, so the set takes precedence.
+   That cluster's abort therefore deletes no evidence.
 7. **Operators' consent is their servers' statement,** as for the waiver. One entry type then covers both ways to abandon.
 
 Considered and kept: the last set needs every pending deposit to be available. Ignoring those that one named trustee calls unusable would unblock a rare

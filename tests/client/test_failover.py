@@ -5,6 +5,7 @@ import selectors
 import threading
 from dataclasses import dataclass, field
 from itertools import islice, pairwise
+from operator import attrgetter
 from random import Random
 
 import pytest
@@ -19,6 +20,7 @@ from ruvera.protocol import frames
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
+from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 from tests.support.clusters import (
     ScriptedCluster,
@@ -543,12 +545,38 @@ def test_agreement_on_an_earlier_deposit_takes_one_more_connection_time(gateways
     assert gateways.deposit_count == 1
 
 
-def test_deposit_is_not_sent_unless_it_is_stored(gateways):
-    class FailingStore(MemoryStateStore):
-        def save(self, state):
-            if decode_device_state(state).deposit is not None:
-                raise OSError("no space left")
+class FailingStore(MemoryStateStore):
+    """Refuses each state for which `is_refused` holds."""
 
-    with pytest.raises(RuveraError, match="no space left"):
-        cast_until_deadline(gateways, FailingStore())
-    assert gateways.deposit_count == 0
+    def __init__(self, is_refused):
+        super().__init__()
+        self.is_refused = is_refused
+
+    def save(self, state):
+        if self.is_refused(decode_device_state(state)):
+            raise OSError("no space left")
+        self.state = state
+
+
+@pytest.mark.parametrize("field", ["version", "attempt", "deposit"])
+def test_device_deposits_although_its_writes_fail(gateways, field, caplog):
+    _, proof = cast_until_deadline(gateways, FailingStore(attrgetter(field)))
+    assert proof.is_sole_ballot and gateways.deposit_count == 1
+    assert caplog.text.count("deposited without a stored state") == 1
+
+
+def test_deal_that_is_not_stored_is_never_sent_and_the_deposit_is_a_fallback(gateways):
+    clustermates = start_voters(gateways.ledger, range(1, 10))
+    answer_frame, sent_frames = gateways.answer_frame, []
+
+    def answer_hello_with_roster(frame):
+        sent_frames.append(frame)
+        if isinstance(frame, frames.Hello) and frame.deposit_kind is None:
+            headers = [frame.join.header, *(voter.join.header for voter in clustermates)]
+            return build_roster(gateways.ledger.election.electorate, bytes(32), headers)
+        return answer_frame(frame)
+
+    gateways.answer_frame = answer_hello_with_roster
+    cast_until_deadline(gateways, FailingStore(lambda state: state.attempt and state.attempt.seat))
+    (reply,) = (item for item in sent_frames if not isinstance(item, frames.Open | frames.Hello))
+    assert isinstance(reply, frames.Deposit) and not reply.public.is_exclusive

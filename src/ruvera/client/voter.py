@@ -92,6 +92,7 @@ class VoterClient:
     ) -> None:
         self._manifest = manifest
         self._writer = StateWriter(store)
+        self._has_failed_write = False
         self._region = region
         self._connector = connector
         self._rng = rng or SystemRandom()
@@ -207,7 +208,7 @@ class VoterClient:
         async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
             self._link = link
             while True:
-                await self._writer.wait_until_durable()
+                await self._wait_until_durable()
                 self._report_progress(None)
                 if link.gateway is None:
                     await link.receive()
@@ -220,13 +221,13 @@ class VoterClient:
         """Use `gateway` until `link` leaves it. Return whether the client is done."""
         device, loop = self.device, asyncio.get_running_loop()
         device.gateway_name = gateway.server.name
-        await self._writer.wait_until_durable()
+        await self._wait_until_durable()
         has_sent_hello, has_answered = device.can_build_hello, False
         link.record_progress()
         link.expect_frame(device.start_hello_timer(is_after_open=False))
         await link.send(self._build_hello(gateway) if has_sent_hello else device.build_open())
         while link.gateway is gateway:
-            await self._writer.wait_until_durable()
+            await self._wait_until_durable()
             if device.status and not device.is_casting and loop.time() > idle_deadline_s:
                 return True
             if has_answered and not has_sent_hello and device.can_build_hello:
@@ -239,6 +240,23 @@ class VoterClient:
                 if await self._handle_frame(link, gateway, frame):
                     return True
         return False
+
+    async def _wait_until_durable(self) -> bool:
+        """Return whether the frames of the latest step may be sent.
+
+        With trustees, a failed write limits the device to a deposit, which needs no stored state.
+        """
+        try:
+            await self._writer.wait_until_durable()
+        except RuveraError as error:
+            if not self._manifest.trustees:
+                raise
+            if not self._has_failed_write:
+                logger.warning("%s; this ballot is deposited without a stored state", error)
+                self._has_failed_write = True
+                self.device.stop_dealing()
+                return False
+        return True
 
     def _build_hello(self, gateway: Gateway) -> bytes:
         """Return a Hello that states the time of a deal, including the write that precedes it."""
@@ -280,7 +298,9 @@ class VoterClient:
             link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False
-        await self._writer.wait_until_durable()
+        if not await self._wait_until_durable():
+            await link.disconnect("the state of the reply is not stored")
+            return False
         if self.device.stage is not previous_stage:
             link.backoff.reset()
             link.record_progress()

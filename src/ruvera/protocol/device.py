@@ -372,6 +372,10 @@ class Device:
         self._start_attempt()
         return Step(encode(self._state))
 
+    def stop_dealing(self) -> None:
+        """Ignore every cluster's frame from now on, and have the next Hello request a deposit."""
+        self._state.is_exclusive = True
+
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
         if self.deposit_proof is not None:

@@ -62,7 +62,7 @@ class DeviceState(Struct):
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     `receipt_code_digest` names the code that obtained the latest receipt.
     `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
-    that `is_exclusive` has made such a deposit, and never deals.
+    that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
     """
 
     version: int
