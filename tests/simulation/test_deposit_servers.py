@@ -156,6 +156,17 @@ def test_a_depositor_occupies_no_admission_slot_and_gets_its_proof_again(electio
     assert not list_frames(device, frames.DepositRequest)
 
 
+def test_a_deposit_that_the_close_left_uncounted_is_not_proven_again(election):
+    add_depositors(election, 1)
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().tally, 120, "result")
+    device = RawDevice(election, 1, create_open(election, 0), election.create_hello(0))
+    election.world.run_for(5)
+    assert device.received[0].deposit_entry is None
+    assert not list_frames(device, frames.Deposited)
+    assert device.received[-1].reason is frames.RefusalReason.CLOSED
+
+
 def test_old_deposits_survive_the_disks_of_all_their_holders(election):
     stop_trustees(election)
     add_depositors(election, 10)

@@ -94,7 +94,8 @@ class IdleSessions:
             proof = context.electorate.prove_keys({voter_index: voter_key})
             receipt = build_receipt(context, voter_index)
         grace_index = get_final_index(context.state, voter_index) or schedule.grace_index
-        deposit = context.state.deposits.get_deposit(voter_index)
+        is_closed = context.state.closed_index is not None
+        deposit = None if is_closed else context.state.deposits.get_deposit(voter_index)
         opening_index = None if frame.has_election_key else schedule.opening_index
         welcome = frames.Welcome(
             next_frame_ms=compute_next_frame_ms(IDLE_INTERVAL_S),
