@@ -141,6 +141,17 @@ def test_each_trustee_confirms_once_and_releases_once_after_a_threshold(ledger):
     assert get_rejection(ledger, ledger.create_confirmation(bytes(32), 0)) == "cluster_not_open"
 
 
+def test_a_trustee_who_cannot_use_a_deposit_does_not_count_toward_the_threshold(ledger):
+    ledger.record_deposits(range(12))
+    ledger.append_entry(ledger.create_checks(0, unusable=[0]))
+    ledger.check_deposits()
+    ledger.end_grace()
+    assert ledger.open_set() is None
+    assert build_deposit_status(ledger.state).awaited_trustees == ["trustee-0", "trustee-3"]
+    ledger.append_entry(ledger.create_honest_checks(3))
+    assert build_deposit_status(ledger.state).awaited_trustees == []
+
+
 def test_set_subtotal_needs_the_prefix_of_its_opening(ledger):
     deposit_and_check(ledger, range(22))
     open_set = ledger.open_set()

@@ -9,7 +9,7 @@ def list_awaited_trustees(state: ElectionState) -> list[str]:
         return []
     manifest, pending = state.manifest, state.deposits.pending
     trustees = set(range(manifest.trustee_count))
-    awaited = {trustee for trustee in trustees if pending.count_unchecked(trustee)}
+    awaited = {trustee for trustee in trustees if not pending.has_found_all_usable(trustee)}
     if len(trustees - awaited) >= manifest.trustee_threshold:
         awaited.clear()
     for open_set in state.deposits.open_sets.values():

@@ -120,6 +120,12 @@ class PendingDeposits:
         groups = self._groups.items()
         return len(self) - sum(len(numbers) for (_, checks), numbers in groups if checks[trustee])
 
+    def has_found_all_usable(self, trustee: int) -> bool:
+        """Return whether `trustee` has checked every deposit, and none as UNUSABLE."""
+        return not self.count_unchecked(trustee) and all(
+            checks[trustee] is not Check.UNUSABLE for _, checks in self._groups
+        )
+
     def count_available(self, trustees: Iterable[int]) -> AvailableCounts:
         """Return how many deposits of unreserved voters all of `trustees` have found usable."""
         exclusive, fallback = self._list_available_groups(tuple(trustees))
