@@ -166,14 +166,16 @@ async def report_rollback_by_mirror(election):
         election.schedule_voter(0, election.credentials[cast.voter_index])
 
 
-@register_mirror_scenario(load_s=5, close_s=50)
+@register_mirror_scenario(load_s=0.01, startup_s=15, close_s=30)
 async def report_rollback_across_close(election):
     """Only `ruvera status` has a lost checkpoint. The pause outlasts the nominal grace."""
     history, (leader, _) = election.history, await election.find_leader()
+    for _ in range(30):
+        election.schedule_voter(0)
     await wait_for_casts(election)
     await back_up_servers(election, 0)
     history.restored_logs = [server.read_log_rows() for server in election.servers]
-    await election.sleep_until(55)
+    await election.sleep_until(35)
     await election.run_command("status", "--election", "election")
     await election.record_ledger(leader)
     history.dropped_ledger = history.ledgers.pop(leader.index)
@@ -183,7 +185,7 @@ async def report_rollback_across_close(election):
     await restore_servers(election)
     await election.find_leader()
     await election.run_command("status", "--election", "election", expected_status=3)
-    await asyncio.sleep(100)
+    await asyncio.sleep(90)
     status = await election.wait_for_json(leader, "/v1/status")
     election.expect_condition(status["period"] == "grace", f"the period is {status['period']}")
     await recover_and_resume(election)
