@@ -21,7 +21,7 @@ A timeout of `ApiClient` quotes the failures so far (K281).
 
 These keep their faults. They no longer assert that `missing_clusters` is empty after a timeout, but that the server is not ready, or that no record is written:
 
-- `test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down`. After the crash it waits up to 180 s for readiness, which is a new assertion, instead of 90 s for the warning, which now precedes the crash.
+- `test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down`. After the crash it waits up to 90 s for readiness, instead of for the warning, which now precedes the crash.
 - `test_server_is_not_ready_while_its_source_answers_too_late_to_be_live`
 - `test_server_is_not_ready_if_the_search_limit_prevents_its_search`
 - `test_record_marks_no_evidence_as_lost_while_its_holders_time_out`, which also exports past a server that ignores requests

@@ -51,4 +51,4 @@ So one server's budget for readers supplies 21 times the peak of 40,000. Each ca
 | K10 | `test_logs_that_end_before_the_stored_close_yield_a_result_only_with_a_mirror` |
 | K12 | `test_counted_subtotal_verifies_after_a_recovery_from_one_disk_if_a_copy_exists` |
 | K13 | `test_subtotal_that_is_submitted_again_has_evidence_only_with_a_mirror` |
-| K47 | `test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror`. The disks are now lost 1 s after the last receipt instead of at once, since receipts do not wait for a mirror. |
+| K47 | `test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror`. With a mirror, the disks are now lost 1 s after the last receipt instead of at once, since receipts do not wait for a mirror. |

@@ -167,7 +167,7 @@ async def report_rollback_by_mirror(election):
 
 
 @register_mirror_scenario(load_s=0.01, startup_s=15, close_s=30)
-async def report_rollback_across_close(election):
+async def report_rollback_in_grace(election):
     """Only `ruvera status` has a lost checkpoint. The pause outlasts the nominal grace."""
     history, (leader, _) = election.history, await election.find_leader()
     for _ in range(30):
@@ -175,7 +175,7 @@ async def report_rollback_across_close(election):
     await wait_for_casts(election)
     await back_up_servers(election, 0)
     history.restored_logs = [server.read_log_rows() for server in election.servers]
-    await election.sleep_until(35)
+    await asyncio.sleep(6)  # The lobby holds the voters until the close, so only ticks follow.
     await election.run_command("status", "--election", "election")
     await election.record_ledger(leader)
     history.dropped_ledger = history.ledgers.pop(leader.index)
