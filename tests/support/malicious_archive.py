@@ -15,6 +15,7 @@ from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.rejoin import Incarnations
 from ruvera.consensus.tree import LogTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
+from ruvera.election.entries import Recovered, RollbackReported, try_decode_entry
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.ledger.machine import ElectionMachine
@@ -53,6 +54,14 @@ class Branch:
         machine = ElectionMachine(manifest)
         for pair in self.pairs:
             machine.append(*pair)
+        return machine
+
+    def build_recovery_machine(self, manifest: Manifest) -> ElectionMachine:
+        """Return a machine with the recovery digests only, since other verdicts may be false."""
+        machine = ElectionMachine(manifest)
+        for pair in self.pairs:
+            is_relevant = isinstance(try_decode_entry(pair[0]), Recovered | RollbackReported)
+            machine.append(*pair if is_relevant else (b"",))
         return machine
 
     def append_payloads(self, manifest: Manifest, payloads: Iterable[bytes]) -> None:

@@ -169,7 +169,7 @@ class MaliciousLeader:
         """
         manifest, branch = self._manifest, proposer.branch.copy_prefix(proposer.branch.size)
         prefix = Prefix(branch.size, branch.tree.get_root(branch.size))
-        machine = branch.build_machine(manifest)
+        machine = branch.build_recovery_machine(manifest)
         statement = build_statement(proposer.view, prefix, proposer.certificate, machine)
         digest = compute_checkpoint_digest(manifest.digest, statement)
         append = yield from self.send_round(proposer, receivers)
