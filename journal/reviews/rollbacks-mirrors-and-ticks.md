@@ -20,12 +20,13 @@ In each, the servers started without receipted ballots that a running mirror had
 
 | Fault | Cause | Fix |
 | --- | --- | --- |
-| Restored machines get their network over 15 s after they start | The wait for mirrors ran out while nobody could reach them. The peers then reconnected faster than the mirror retried. | A server waits for 10 s from when it hears a quorum again |
-| The same, with empty directories and `--discard-unavailable-commits` | The tokens were lost with the data, so nothing waited | Such a server always waits for those 10 s |
+| Restored machines get their network over 15 s after they start | The wait for mirrors ran out while nobody could reach them. The peers then reconnected faster than the mirror retried. | A server waits for 8 s from when it hears a quorum again |
+| The same, with empty directories and `--discard-unavailable-commits` | The tokens were lost with the data, so nothing waited | Such a server always waits for those 8 s |
 | The network fails for over 60 s between a mirror's offer and its entries | Those polls counted against the offer | A reconnection restarts that timeout |
 | One of four servers hangs during an upload | It held the mirror's only slot for 60 s, which is as long as the others wait | An upload of entries times out after 20 s, and has 128 KiB instead of 256 |
 
 Restarting the whole 15 s at each new peer was tried first. It slowed a start beside a dead mirror from under 19 s to 19.6 s, which a test forbids.
+A wait of 10 s outlasted the usual delay of a recovery, which two scripted attacks rely on.
 
 Two limits remain, and the mirror's guide now names them. Servers that reach each other, but not the mirror, cannot tell it from one that is gone.
 And servers resume some seconds before they have the evidence back: wiping the mirror right after the first new receipt lost the evidence of 5 subtotals.

@@ -13,8 +13,8 @@ from ruvera.consensus.mirror_slices import get_history
 from ruvera.consensus.offer_table import MAX_STALLED_POLLS, OfferTable
 
 MIRROR_WAIT_S = 15.0
-# A mirror repeats a request to an unreachable server within half of this time.
-RECONNECTION_WAIT_S = 10.0
+# A mirror repeats a request to an unreachable server within 5 s.
+RECONNECTION_WAIT_S = 8.0
 # With this many tokens, a further mirror goes unrecorded, so every start waits for the whole time.
 MAX_TOKEN_COUNT = 64
 # An upload of fewer entries for each poll of the peers eventually times out.

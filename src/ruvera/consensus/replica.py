@@ -138,7 +138,8 @@ class Replica:
         self._subscribe(FetchProbe, self._view_change.lock_transfer.handle_probe)
         self._subscribe(OfferSent, self._view_change.lock_transfer.handle_offer_sent)
         # This request alone is answered during the replay.
-        runtime.subscribe(LockRequest, OfferSender(context).handle_lock_request)
+        self._offer_sender = OfferSender(context)
+        runtime.subscribe(LockRequest, self._handle_lock_request)
         self._subscribe(LockOffer, self._view_change.lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
@@ -365,6 +366,10 @@ class Replica:
                 handler(sender, message)
 
         self._context.runtime.subscribe(message_type, handle_message)
+
+    def _handle_lock_request(self, sender: int, request: LockRequest) -> None:
+        self._view_change.lock_transfer.mirror_offers.record_peer(sender)
+        self._offer_sender.handle_lock_request(sender, request)
 
     def _replay_slice(self) -> None:
         context = self._context
