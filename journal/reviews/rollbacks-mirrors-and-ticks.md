@@ -31,10 +31,6 @@ A wait of 10 s outlasted the usual delay of a recovery, which two scripted attac
 Two limits remain, and the mirror's guide now names them. Servers that reach each other, but not the mirror, cannot tell it from one that is gone.
 And servers resume some seconds before they have the evidence back: wiping the mirror right after the first new receipt lost the evidence of 5 subtotals.
 
-## Runs on real processes
-
-@@RUNS@@
-
 ## The checker
 
 It now reads manifest version 4, with several questions. It gained checks of the outcomes, the ballots' proofs, the subtotals, amendment chains, recovery digests, reports and ticks.
