@@ -18,6 +18,21 @@ set, and yet release no two sums that reveal a ballot, even if all servers lie a
 | The key of a verified deposit in memory | Its number, on one branch. | Its digest: servers could record it again after the officer withdrew its key. |
 | At completion | It says so, and keeps running. | Exiting ends the mirror before the record is exported, and a service would restart in a loop. |
 
+In a fleet, the observer starts the trustees. With a separate step, a script written for 0.5.0 would start none, and its election would never close.
+
+## Measurements
+
+`ruvera simulate` with four trustees, one run each, on a few cores shared at a load average of about 30. The traces are from `ruvera trace --leavers 1`.
+The base is the honest voters who stay for 3 s plus six round trips.
+
+| Casts a minute, duration, servers | Faults | Base counted | `stay_p99_s` | `peer_share` |
+| --- | --- | --- | --- | --- |
+| 20, 90 s, 5, without trustees | | 0 of 28 | 300 | - |
+| The same trace, with trustees | | 28 of 28 | 0.62 | 0 |
+| 30, twice 20 s, 5 | All servers killed in between, one disk wiped | 16 of 16 | 0.30 | 0 |
+| 200, 60 s, 5; 3% malicious | The leader killed, a server and a trustee wiped, another trustee down from 20 s on | 178 of 178 | 2.67 | 0.49 |
+| 6,000, 25 s, 8 | | 2,295 of 2,295 | 1.97 | 0.987 |
+
 ## Limits
 
 - A recovery after the grace has no resumption. If it drops a confirmed set, those voters stay uncounted. That needs every mirror to be unreachable during the recovery.

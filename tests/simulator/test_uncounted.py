@@ -11,7 +11,7 @@ from ruvera.simulator.report import (
     merge_device_reports,
 )
 from ruvera.simulator.summary import write_summary
-from ruvera.simulator.uncounted import select_unpermitted_causes
+from ruvera.simulator.uncounted import count_causes, select_unpermitted_causes
 from ruvera.simulator.workload import Shard
 from tests.simulator.test_reports import SERVERS, USAGE, create_fleet_report, create_record
 
@@ -104,3 +104,15 @@ def test_merge_excuses_an_outage_only_if_the_observer_reached_no_quorum(
     contents = (ObserverReport(servers, 4), ShardReport(Shard(0, 1), devices, {}))
     reports = [create_fleet_report([], content) for content in contents]
     assert merge_fleet_reports(reports, tmp_path)["uncounted_by_cause"] == {expected_cause: 1}
+
+
+@pytest.mark.parametrize(
+    ("counted_count", "expected_causes"),
+    [(10, {}), (1, {"too_few_voters": 9}), (0, {"deposited": 10})],
+)
+def test_ten_uncounted_deposits_have_no_permitted_cause(counted_count, expected_causes):
+    fields = {"cast_s": 1, "deposit_s": 3, "vanished": True, "outcome": "vanished"}
+    records = [create_record(index, **fields, cluster_id=None) for index in range(10)]
+    devices = build_device_report(records, [], range(counted_count))
+    assert count_causes(devices, None, (), None) == expected_causes
+    assert devices.stay_histogram == {2000: 10}

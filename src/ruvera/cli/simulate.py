@@ -66,9 +66,9 @@ def run_simulation(
 ) -> None:
     """Replay a trace of voters, inject faults and check the promises.
 
-    The exit status is 1 if a promise was broken, a server exited by itself, or a connected honest
-    voter who cast in time is uncounted for any cause but too few voters, exposure, a lost majority
-    or a late driver. The record of the run must confirm that cause.
+    The exit status is 1 if a promise was broken, a server or trustee exited by itself, or an
+    honest voter who deposited, or cast in time and stayed, is uncounted for any cause but too few
+    voters, exposure, a lost majority or a late driver. The record must confirm that cause.
     """
     if election_directory is not None:
         trustees_source = click.get_current_context().get_parameter_source("trustee_count")

@@ -1,1 +1,1 @@
-"""Processes outside the tally servers that connect to them: the mirror."""
+"""Processes outside the tally servers that connect to them: the mirror and the trustee."""
