@@ -8,7 +8,7 @@ set, and yet release no two sums that reveal a ballot, even if all servers lie a
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | What does it store? | The voters of the sets that it confirmed, and the encrypted shares. Each step compares the ledger's state with what it owes. | A durable outbox needs its own handling of a lost submission, a restart and a recovery. |
-| Whose fault is a deposit that fails verification? | Unknown, so it counts as not supplied. | Reporting it as unusable at once: the deposit digest covers neither signature, so one lying holder could have honest deposits deleted. |
+| Whose fault is a deposit that fails verification? | Unknown, so it counts as not supplied. | Reporting it as unusable at once: the deposit digest omits the deposit's own signature, so one lying holder could have honest deposits deleted. |
 | What are "five minutes of asking under a live ledger"? | 60 attempts, 5 s apart, in each of which a quorum answered. | Elapsed time: a laptop that reaches only one lying server would report every deposit. |
 | When has the officer resumed? | The ledger has a `voting_resumed` for a recovery that did not precede the confirmation. | "Voting is not paused": a recovery after the grace pauses nothing, so the servers alone could obtain a second sum. |
 | A remembered voter while the officer is awaited | No check yet. | Unusable: two such reports delete a deposit that the resumption would have saved. |
