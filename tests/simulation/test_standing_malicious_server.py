@@ -1,7 +1,5 @@
 """What one malicious server can do to the deposits of honest members."""
 
-from itertools import chain
-
 import pytest
 from msgspec.structs import replace
 
@@ -16,7 +14,12 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.election.limits import compute_holder_count
-from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.coordinator.messages import (
+    AttestJoins,
+    ForwardReply,
+    ForwardRequest,
+    JoinsAttested,
+)
 from ruvera.node.deposits.messages import StoreDeposits, StoreSetEvidence, UploadAttested
 from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.evidence.messages import StoreEvidence
@@ -24,6 +27,8 @@ from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.submission import sign_entry
 from ruvera.protocol.evidence_table import read_evidence_parts
 from ruvera.protocol.join import sign_header
+from ruvera.protocol.roster import build_roster, derive_cluster
+from ruvera.serialization import encode
 from tests.simulation.deposit_monitor import ObservedDeposit
 from tests.simulation.observers import list_entries, record_messages
 from tests.simulation.standing_election import StandingElection
@@ -123,34 +128,33 @@ def test_cluster_with_the_id_of_a_later_set_does_not_delete_its_evidence(electio
     assert election.get_state().ballot_count == 22
 
 
-def reserve_voters(election, coordinator, headers):
-    """Open a cluster of `headers` with honest attestations, and send no roster."""
-    context, voters = get_context(election, coordinator), tuple(h.voter_index for h in headers)
-    replies = record_messages(election, JoinsAttested)
-    broadcast_message(election, coordinator, AttestJoins(bytes(32), headers, voters))
-    election.wait_until(lambda: len(replies) > election.manifest.fault_limit, 1, "attestations")
-    entry = ClusterOpened(
-        replies[0][2].cluster_id,
-        coordinator,
-        voters,
-        tuple(range(compute_holder_count(election.manifest))),
-        attestations=tuple(ServerSignature(sender, item.signature) for sender, _, item in replies),
-    )
-    submit_entry(election, coordinator, sign_entry(context, entry))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K290: a cluster can open before a reserve exists"
-)
-def test_lobby_that_withholds_the_first_roster_leaves_its_voters_countable(election):
-    submissions = record_messages(
-        election, SubmitTickets, should_drop=lambda _: not list_entries(election, ClusterAborted)
-    )
-    devices = election.add_devices(20, rtt_ms=40.0)
+@pytest.mark.parametrize("sends_roster", [False, True])
+def test_lobby_that_stalls_the_first_cluster_leaves_its_voters_countable(election, sends_roster):
+    submissions = record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    devices = election.add_leaving_devices(20, rtt_ms=40.0)
     election.world.run_for(1)
     [lobby] = {receiver for _, receiver, _ in submissions}
-    tickets = chain.from_iterable(message.tickets for _, _, message in submissions)
-    reserve_voters(election, lobby, tuple({t.voter_index: t.join.header for t in tickets}.values()))
+    context, nonce = get_context(election, lobby), bytes(32)
+    tickets = {item.voter_index: item for _, _, message in submissions for item in message.tickets}
+    headers = tuple(ticket.join.header for ticket in tickets.values())
+    cluster_id = derive_cluster(election.manifest, nonce, headers).cluster_id
+    if sends_roster:
+        join_ids = tuple(ticket.join_id for ticket in tickets.values())
+        roster = encode(build_roster(context.electorate, nonce, headers))
+        broadcast_message(election, lobby, ForwardRequest(cluster_id, join_ids, roster, True))
+
+    replies = record_messages(election, JoinsAttested)
+    for _ in range(20):
+        broadcast_message(election, lobby, AttestJoins(nonce, headers, tuple(tickets)))
+        election.world.run_for(0.2)
+        signatures = {sender: reply.signature for sender, _, reply in replies}
+        if len(signatures) > election.manifest.fault_limit:
+            break
+    attestations = tuple(ServerSignature(*item) for item in signatures.items())
+    holders = tuple(range(compute_holder_count(election.manifest)))
+    entry = ClusterOpened(cluster_id, lobby, tuple(tickets), holders, attestations=attestations)
+    record_messages(election, ForwardReply, should_drop=lambda _: True)
+    submit_entry(election, lobby, sign_entry(context, entry))
     election.wait_until(lambda: list_entries(election, ClusterAborted), 30, "abort")
     wait_until_closed(election)
     assert election.get_state().ballot_count == len(devices)

@@ -52,6 +52,7 @@ from ruvera.election.entries import (
     VotingTicked,
     convert_to_ms,
 )
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.result import Tally, build_tally
 from ruvera.errors import InvariantError, VerificationError
@@ -309,6 +310,18 @@ class ElectionState:
     def has_deposit(self, voter_index: int) -> bool:
         """Return whether the voter has a deposit that is pending or in an open set."""
         return self.deposits.get_deposit(voter_index) is not None
+
+    def is_needed_for_reserve(self, voter_index: int) -> bool:
+        """Return whether no set could open yet, and the free voter may still deposit for one.
+
+        A seat would make that deposit a fallback. If its cluster stalled, it might never count.
+        """
+        return (
+            bool(self.manifest.trustees)
+            and self.is_free(voter_index)
+            and not self.has_deposit(voter_index)
+            and self.deposits.pending.exclusive_count < MIN_SET_SIZE
+        )
 
     def can_unlock_reserve(self, trustees: Sequence[int]) -> bool:
         """Return whether no cluster is open, and sets of `trustees` can take every deposit."""

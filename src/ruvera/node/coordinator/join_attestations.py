@@ -29,6 +29,8 @@ def attest_joins(context: NodeContext, sender: int, message: AttestJoins) -> Non
         if voter not in headers:
             raise VerificationError(f"voter {voter} has no join in cluster {cluster_id.hex()}")
         verify_header(manifest, headers[voter], electorate.get_public_key(voter))
+    if any(map(context.state.is_needed_for_reserve, message.voter_indexes)):
+        return  # The coordinator repeats its request.
     granted_keys = _list_granted_keys(context, message)
     digest = compute_opening_digest(
         manifest.digest, cluster_id, message.voter_indexes, granted_keys

@@ -293,6 +293,11 @@ class AdmittedCasts:
             if attempt := self._attempts.get(join_id):
                 attempt.lock.release(sender, message.nonce)
 
+    def _must_defer_roster(self, attempt: _Attempt) -> bool:
+        """Once the cluster reserves the voter, an AttachMember requests the roster again."""
+        is_seated = attempt.relay.cluster_id is not None
+        return not is_seated and self._context.state.is_needed_for_reserve(attempt.cast.voter_index)
+
     def _handle_request(self, sender: int, message: ForwardRequest) -> None:
         _verify_request(message)
         if message.is_roster:
@@ -301,6 +306,8 @@ class AdmittedCasts:
             self._rosters.add_roster(message.cluster_id, message.frame)
         for join_id in message.join_ids:
             attempt = self._attempts.get(join_id)
+            if attempt is not None and message.is_roster and self._must_defer_roster(attempt):
+                continue
             if attempt is not None and attempt.relay.accept_request(sender, message):
                 attempt.cast.session.send_frame(message.frame)
                 if message.is_roster:
