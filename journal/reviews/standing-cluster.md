@@ -4,7 +4,7 @@ A model that wrote none of this code reviewed it at 6b8db25, and the new lobby a
 the trustee, the servers and the verifier with the design, rule by rule. Rules 35 and 36, of the mirror, were only skimmed.
 
 We found no way to count a voter twice, to invent one, to store a small or overlapping subtotal, or to read a ballot within the stated thresholds.
-We found four ways in which one malicious server loses honest ballots or evidence. Three are fixed.
+We found four ways in which one malicious server loses honest ballots or evidence. All four are fixed. Nobody else has reviewed the fixes.
 
 ## Found and fixed
 
@@ -21,17 +21,25 @@ For K288 we first rejected a set whose ID an open cluster has. That worked, but 
 Rule 7's deposit without storage is now built in the Python client; see journal/decisions/deposits.md. `test_deposit_is_not_sent_unless_it_is_stored` asserted the
 opposite, and two tests in tests/client/test_failover.py replace it. The page still stops at a storage error.
 
-## Open: K290, a cluster can open before a reserve exists
+## Fixed in the design: K290, a cluster could open before a reserve existed
 
-The root lobby requests no exclusive deposit, gets honest attestations for the 20 joins of a meeting, opens their cluster, and sends no roster. Reserved voters
-deposit fallbacks, and the abort exposes all. **None of the 20 is counted,** and voting again cannot help, unless ten other members vote later. Nobody gets a false receipt.
-This follows the design: rule 26 does not protect a roll whose members all vote within seconds. The strict expected failure is
-`test_lobby_that_withholds_the_first_roster_leaves_its_voters_countable`.
+The root lobby requested no exclusive deposit, got honest attestations for the 20 joins of a meeting, opened their cluster, and stalled it. Reserved voters
+deposit fallbacks, and the abort exposed all. None of the 20 was counted, and voting again could not help. Rule 26 does not protect a roll whose members all vote within seconds.
 
-| Option, none built | Why it is not enough |
-| --- | --- |
-| Attesters wait while under ten exclusive deposits are pending and a voter of the roster has no deposit | It stops this test's attack, and delays the first cluster of a burst. A lobby that does send the roster still turns every deposit into a fallback, which strands members who leave. |
-| A device deals only with `f + 1` servers' statement that the reserve exists | It would close both variants. It changes the roster and both devices, and needs an exception for an election whose remaining voters all have fallbacks. |
+Now, while under ten exclusive deposits are pending, attesters and gateways wait for each free voter without a deposit. Attesters alone were our first idea, but a lobby
+that sends the roster makes the devices deal, with the same result. Voters who have deposited are exempt, so a voided reserve does not keep fallbacks from a cluster.
+The wait is bounded, since gateways request exclusive deposits after 2 s. `test_lobby_that_stalls_the_first_cluster_leaves_its_voters_countable` has both variants: 0 of 20 before, and 20 now.
+
+The cost is in an election's first burst, and after the reserve was spent. These are simulated receipts of casts within 0.5 s on five servers, for three seeds.
+The same number of casts had a receipt after 12 s. Sixty fresh seeds with random faults passed.
+
+| Casts | Median before, s | After | Maximum before, s | After |
+| --- | --- | --- | --- | --- |
+| 32 | 1.93 | 1.93 | 2.52 | 2.52 |
+| 52 | 1.74 | 1.85 | 2.54 | 2.54 |
+| 200 | 1.18 | 1.78 | 2.35 | 2.37 |
+
+Ten exclusive deposits cover one set's fallbacks. A lobby that stalls more voters than that, with no voter after them, can still leave the rest uncounted. We did not test that.
 
 ## Limits that follow from reading the code, without a test of their own
 
