@@ -17,7 +17,10 @@ from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.manifest import Manifest, ServerInfo, encode_manifest, load_manifest
+from ruvera.node.lobby.seating import SLOW_RESPONSE_TIME_S
 from ruvera.page import local_server
+from ruvera.protocol.frames import Hello, decode_device_frame
+from ruvera.serialization import encode
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.page.ballot_types import BALLOT_TYPES
@@ -53,6 +56,7 @@ class Controller(ElectionController):
         super().__init__(cluster)
         self._replacements: dict[str, list | None] = {}
         self._open_clients: list[VoterClient] = []
+        self._is_slowness_hidden = False
 
     async def cast_ballots(self, voter_indexes: list[int], choice: Choice) -> list[str]:
         credentials = list(map(self.cluster.get_credential, voter_indexes))
@@ -108,9 +112,19 @@ class Controller(ElectionController):
         """
         self._replacements = replacements
 
+    async def hide_slowness(self) -> None:
+        """Cap the response time in each Hello, so that no lobby treats a loaded browser as slow."""
+        self._is_slowness_hidden = True
+
     async def open_intercepted_websocket(self, server: ServerInfo) -> Connection:
         connection = await open_websocket(server)
-        receive_original = connection.receive
+        send_original, receive_original = connection.send, connection.receive
+
+        async def send_capped(data: bytes) -> None:
+            if self._is_slowness_hidden and isinstance(frame := decode_device_frame(data), Hello):
+                time_ms = min(frame.response_time_ms, int(1000 * SLOW_RESPONSE_TIME_S) - 1)
+                data = encode(msgspec.structs.replace(frame, response_time_ms=time_ms))
+            await send_original(data)
 
         async def receive_replaced() -> bytes:
             frame = await receive_original()
@@ -121,7 +135,7 @@ class Controller(ElectionController):
                 await asyncio.Event().wait()
             return msgspec.msgpack.encode(self._replacements[tag])
 
-        connection.receive = receive_replaced
+        connection.send, connection.receive = send_capped, receive_replaced
         return connection
 
 

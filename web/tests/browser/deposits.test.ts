@@ -137,6 +137,7 @@ test("a returning member learns what the deposit waits for, and that it may coun
 test("a member with a fallback deposit who stays is counted in a peer cluster", async () => {
   const indexes = Array.from({ length: RESERVE_SIZE }, () => election.allocateVoter().index);
   await election.callController("deposit_ballots", indexes, 0);
+  await election.callController("hide_slowness");
   const page = await openDevice(browser);
   const voter = election.allocateVoter();
   await depositChoice(page, voter.link);
