@@ -76,6 +76,7 @@ Models wrote every review here; none is an expert audit.
 - [What the pages say about times and servers](decisions/page-status.md)
 - [The page's storage is a log of revisions](decisions/page-storage.md)
 - [Vector ballots in the browser](decisions/page-vector-ballots.md)
+- [Deposits on the voter page](decisions/page-deposits.md)
 - [Placing coordinators and attesters](decisions/placement.md)
 - [Privacy tests and fuzzing](decisions/privacy-tests-and-fuzzing.md)
 - [Where the cluster protocol departs from the starting design](decisions/protocol-departures.md)
