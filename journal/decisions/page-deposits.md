@@ -22,7 +22,8 @@ so the page computes it on request. The voter page grew by 2.4 KB with gzip, wit
 - An undealt join keeps its encrypted remainder, so a reloaded page still deposits.
 - The deal erases that remainder. A page that is reloaded after its deal ignores a deposit request, and its member chooses again if the cluster fails.
   Keeping the remainder would allow the fallback, but would leave the ballot's secret on disk until the receipt.
-- Unlike the Python client, the page does not deposit without storage. A browser that blocks site data also refuses the lock between tabs.
+- After a failed read or write of IndexedDB, the page stops dealing and deposits from memory, as the Python client does. A browser that blocks site data
+  also refuses the lock between tabs, so there the page still asks for another browser.
 
 ## Leaving
 

@@ -21,6 +21,7 @@ import { HEDGE_DELAY_MS, ServerRotation } from "./failover.ts";
 import { iterateReplies } from "./fan-out.ts";
 import { GatewayLink } from "./gateway-link.ts";
 import type { Lookup } from "./lookup.ts";
+import { StorageError } from "./row-log.ts";
 import type { StateStore } from "./state-store.ts";
 import { sleep } from "./timers.ts";
 
@@ -58,6 +59,7 @@ export class VoterClient {
   readonly #invalidFrameServers = new Set<string>();
   #dealTimeMs = DEFAULT_DEAL_TIME_MS;
   #writeTimeMs = 0;
+  #hasStorageFailed = false;
   #castController = new AbortController();
   #onStatus: ((status: BallotStatus) => void) | undefined;
   #onQueued: (() => void) | undefined;
@@ -77,7 +79,9 @@ export class VoterClient {
   load(store: Pick<StateStore, "save">, storedState: Uint8Array | null): Promise<void> {
     return this.#serialize(async () => {
       this.#store = store;
-      await this.persistStep(this.device.load(storedState));
+      const step = this.device.load(storedState);
+      if (this.#hasStorageFailed) this.device.stopDealing();
+      await this.persistStep(step);
     });
   }
 
@@ -124,12 +128,28 @@ export class VoterClient {
     this.#stopRun();
   }
 
-  /** Durably stores the state of `step`, and returns `step`. */
+  /**
+   * Limits the device to a deposit, which needs no stored state. Throws `error` unless it is a
+   * StorageError in an election with trustees.
+   */
+  continueWithoutStorage(error: unknown): void {
+    if (!(error instanceof StorageError) || this.lookup.manifest.trustees.length === 0) throw error;
+    console.warn("This ballot is deposited without a stored state:", error);
+    this.#hasStorageFailed = true;
+  }
+
+  /** Durably stores the state of `step`, and returns `step`, or else one that sends no frame. */
   async persistStep<T extends Step>(step: T): Promise<T> {
     if (!this.#store) throw new Error("the device state has not been loaded");
-    if (step.state) {
+    if (step.state && !this.#hasStorageFailed) {
       const startMs = performance.now();
-      await this.#store.save(step.state);
+      try {
+        await this.#store.save(step.state);
+      } catch (error) {
+        this.continueWithoutStorage(error);
+        this.device.stopDealing();
+        return { ...step, frame: null, retryAfterMs: 0 };
+      }
       this.#writeTimeMs = performance.now() - startMs;
     }
     return step;

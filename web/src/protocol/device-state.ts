@@ -50,7 +50,7 @@ export type Attempt = z.output<typeof Attempt>;
  * `cast_id` instead names the click that confirmed the choice.
  *
  * `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
- * that `is_exclusive` has made such a deposit, and never deals.
+ * that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
  */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),

@@ -435,6 +435,11 @@ export class Device {
     return { state: encodeDeviceState(state) };
   }
 
+  /** Ignores every cluster's frame from now on, and has the next Hello request a deposit. */
+  stopDealing(): void {
+    this.#state.is_exclusive = true;
+  }
+
   /** Ends the cast at the client's own deadline. */
   giveUp(): FinalStep {
     return this.#finishCast(this.depositProof ? "deposited" : "no_receipt");

@@ -87,9 +87,15 @@ export class VoterRunner {
   async #runTask(startMs: number, task: Task): Promise<SessionView | null> {
     const runLocked = async (signal: AbortSignal) => {
       const store = new StateStore(this.storageKey);
-      const data = (await store.claim())?.data ?? null;
-      this.#reportStoredReceipt(data).catch(console.error);
-      await this.client.load(store, await this.#history.restoreExposureCount(data));
+      let data: Uint8Array | null = null;
+      try {
+        data = (await store.claim())?.data ?? null;
+        this.#reportStoredReceipt(data).catch(console.error);
+        data = await this.#history.restoreExposureCount(data);
+      } catch (error) {
+        this.client.continueWithoutStorage(error);
+      }
+      await this.client.load(store, data);
       return task({
         signal: AbortSignal.any([signal, this.#stopController.signal]),
         onProgress: (progress) => {

@@ -1,5 +1,6 @@
 /** Members who vote alone in an election with trustees. */
 
+import { decode } from "@msgpack/msgpack";
 import type { Page } from "playwright-core";
 import { expect, onTestFinished, test, vi } from "vitest";
 import {
@@ -7,6 +8,7 @@ import {
   clickButton,
   confirmOwner,
   openDevice,
+  prependWorkerSource,
   readStoredStates,
   reviewChoice,
   waitForHeading,
@@ -145,6 +147,38 @@ test("a member with a fallback deposit who stays is counted in a peer cluster", 
   await election.castPythonBallots(CLUSTER_SIZE - 1);
   await waitForHeading(page, "Your ballot is saved");
   expect(await election.countBallots(voter.index)).toBe(1);
+});
+
+test.for([
+  ["every access fails", 'indexedDB.open = () => { throw new Error("unavailable"); };'],
+  [
+    "the write of the deposit fails",
+    `const open = indexedDB.open.bind(indexedDB);
+    self.WebSocket = class extends WebSocket {
+      constructor(url) {
+        super(url);
+        this.addEventListener("message", ({ data }) => {
+          self.isFull ||= new TextDecoder().decode(data).includes("deposit_request");
+        });
+      }
+    };
+    indexedDB.open = (...parameters) => {
+      if (self.isFull) throw new Error("full");
+      return open(...parameters);
+    };`,
+  ],
+] as const)("a page deposits without storage if %s", async ([, source]) => {
+  const page = await openDevice(browser);
+  await prependWorkerSource(page, source);
+  const hellos: unknown[][] = [];
+  page.on("websocket", (socket) =>
+    socket.on("framesent", ({ payload }) => {
+      const frame = decode(payload as Buffer) as unknown[];
+      if (frame[0] === "hello") hellos.push(frame);
+    }),
+  );
+  await depositChoice(page, election.allocateVoter().link);
+  expect(hellos.at(-1)?.at(-1)).toBe("exclusive");
 });
 
 test("both pages name the trustees that a deposit waits for", async () => {
