@@ -94,6 +94,19 @@ async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
     assert "Deposits: 0 counted; 10 waiting; awaited trustees: trustee-0, trustee-1," in output
 
 
+async def test_status_after_the_close_includes_deleted_deposits_in_the_uncounted(deployment):
+    builder, state = DepositLedgerBuilder(deployment.election, ()), deployment.state
+    builder.state = state
+    pending = state.deposits.pending
+    await deployment.commit_entry(
+        builder.create_checks(0, unusable=[0]), lambda: pending.get_check(0, 0)
+    )
+    await deployment.commit_entry(builder.create_checks(1, unusable=[0]), lambda: len(pending) == 9)
+    await deployment.end_grace()
+    await wait_until(lambda: state.closed_index)
+    assert "Deposits: 0 counted; 10 uncounted" in (await deployment.run_command("status")).output
+
+
 async def test_helpdesk_names_a_deposit_and_reminds_no_depositor(deployment, tmp_path):
     codes_path, output_path = tmp_path / "codes.csv", tmp_path / "reminder.csv"
     rows = (

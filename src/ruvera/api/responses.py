@@ -86,6 +86,7 @@ class DepositStatus(Struct, frozen=True):
 
     The pending ones fill no set without `missing_ballot_count` more exclusive deposits.
     `awaited_trustees` are the names of those whose check, confirmation or release is needed.
+    `uncounted_count` also includes the voters of voided, unusable and abandoned deposits.
     """
 
     waiting_count: int
@@ -94,6 +95,7 @@ class DepositStatus(Struct, frozen=True):
     awaited_trustees: list[str]
     open_set_count: int
     counted_count: int
+    uncounted_count: int
     is_abandoned: bool
 
 

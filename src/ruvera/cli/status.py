@@ -110,8 +110,10 @@ def _print_deposits(deposits: DepositStatus, *, is_open: bool) -> None:
     parts = [f"{deposits.counted_count:,} counted"]
     if deposits.is_abandoned:
         parts.append("the others were abandoned")
+    elif is_open:
+        parts.append(f"{deposits.waiting_count:,} waiting")
     else:
-        parts.append(f"{deposits.waiting_count:,} {'waiting' if is_open else 'uncounted'}")
+        parts.append(f"{deposits.uncounted_count:,} uncounted")
     if is_open and deposits.needs_more_ballots:
         parts.append(f"a set needs {format_count(deposits.missing_ballot_count, 'more ballot')}")
     if deposits.awaited_trustees:

@@ -19,5 +19,6 @@ def build_deposit_status(state: ElectionState) -> DepositStatus | None:
         awaited_trustees=list_awaited_trustees(state),
         open_set_count=len(deposits.open_sets),
         counted_count=deposits.counted_count,
+        uncounted_count=deposits.uncounted_count,
         is_abandoned=deposits.is_abandoned,
     )
