@@ -6,12 +6,15 @@ from msgspec.structs import replace
 from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.election.deposit_entries import (
     DepositsAbandoned,
+    DepositsChecked,
     DepositsRecorded,
     SetOpened,
     compute_abandonment_digest,
+    sign_trustee_entry,
 )
 from ruvera.election.entries import encode_entry
 from ruvera.election.limits import compute_holder_count
+from ruvera.ledger.pending_deposits import Check
 from ruvera.node.deposits import abandonment, holder
 from ruvera.node.deposits.copier import COPY_DELAY_S, SCAN_INTERVAL_S
 from ruvera.node.deposits.messages import (
@@ -246,6 +249,18 @@ def test_status_warns_of_late_trustees_and_of_too_few_deposits(election):
     election.schedule_close(3600)
     election.world.run_for(TRUSTEE_TIMEOUT_S + 2)
     assert list_warnings(election) == ["too_few_trustees", "too_few_deposits"]
+
+
+def test_status_does_not_rely_on_a_trustee_who_cannot_use_a_deposit(election):
+    stop_trustees(election, 2)
+    add_depositors(election, 1)
+    signing_key = election.configuration.trustee_identities[0].signing_key
+    checks = DepositsChecked(0, b"", unusable=(0,))
+    entry = sign_trustee_entry(election.manifest, signing_key, checks)
+    election.world.hosts[0].program.context.replica.submit(encode_entry(entry))
+    election.world.run_for(TRUSTEE_TIMEOUT_S + 4)
+    assert election.get_state().deposits.pending.get_check(0, 0) is Check.UNUSABLE
+    assert list_warnings(election) == ["too_few_trustees"]
 
 
 @pytest.mark.parametrize("has_officer", [True, False])

@@ -95,7 +95,7 @@ class DepositMonitor:
             entries = open_set.releases if is_confirmed else open_set.confirmations
             if all(entry.trustee != trustee for entry in entries):
                 return True
-        return state.deposits.pending.count_unchecked(trustee) > 0
+        return not state.deposits.pending.has_found_all_usable(trustee)
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if verdict.is_accepted and isinstance(entry, DepositsChecked | SetConfirmed | SetReleased):
