@@ -17,7 +17,7 @@ from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import open_delivery_log
 from ruvera.admin.mail.ledger_view import LedgerView
-from ruvera.admin.mail.mailing import Mailing, RecipientState, StateCounts, get_mailing_name
+from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState, get_mailing_name
 from ruvera.admin.mail.message import SAMPLE_CODE, MessageComposer, MessageText, encode_address
 from ruvera.admin.mail.sender import MailSender
 from ruvera.admin.mail.settings import MailSettings, load_mail_settings
@@ -165,7 +165,8 @@ def send_messages(
     _run_with_api(manifest, view.refresh_view)
     name = get_mailing_name(kind, round_number or 1, view)
     with open_delivery_log(directory / f"{name}.sqlite") as deliveries:
-        mailing = Mailing(kind, codes, view, deliveries)
+        letters_path = directory / f"{kind if kind is MessageKind.REISSUE else name}-letters.csv"
+        mailing = Mailing(kind, codes, view, deliveries, letters_path)
         counts = mailing.count_states()
         earlier_count, sent_count, deferral_reason = counts[RecipientState.SENT], 0, ""
         if message_count := counts[RecipientState.UNSENT] + counts[RecipientState.REJECTED]:
@@ -181,14 +182,15 @@ def send_messages(
             ) as bar:
                 observer = _ProgressObserver(bar.update)
                 sender = MailSender(mailing, composer, settings, create_connection, observer)
-                counts = _run_with_api(manifest, sender.send_mailing)
+                report = _run_with_api(manifest, sender.send_mailing)
             sent_count, deferral_reason = sender.accepted_count, sender.deferral_reason
-        click.echo(f"Sent {format_count(sent_count, 'message')}; {earlier_count:,} sent earlier.")
-        if kind is MessageKind.REMINDER and earlier_count and not sent_count:
-            click.echo(f"For another reminder, pass --round {(round_number or 1) + 1}.")
-        letters_name = kind if kind is MessageKind.REISSUE else name
-        _print_remainder(counts, mailing.write_letters(directory / f"{letters_name}-letters.csv"))
-    if unsent_count := counts[RecipientState.UNSENT]:
+        else:
+            report = mailing.write_letters()
+    click.echo(f"Sent {format_count(sent_count, 'message')}; {earlier_count:,} sent earlier.")
+    if kind is MessageKind.REMINDER and earlier_count and not sent_count:
+        click.echo(f"For another reminder, pass --round {(round_number or 1) + 1}.")
+    _print_report(report)
+    if unsent_count := report.counts[RecipientState.UNSENT]:
         raise RuveraError(
             f"{format_count(unsent_count, 'message')} not sent yet ({deferral_reason}); "
             "repeat the command later"
@@ -255,7 +257,8 @@ def _confirm_mailing(settings: MailSettings, message_count: int) -> None:
     )
 
 
-def _print_remainder(counts: StateCounts, letter_paths: list[Path]) -> None:
+def _print_report(report: MailingReport) -> None:
+    counts, letter_paths = report
     no_address_count = counts[RecipientState.NO_ADDRESS]
     if letter_count := no_address_count + counts[RecipientState.REJECTED]:
         click.echo(

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import takewhile
 from pathlib import Path
+from typing import NamedTuple
 
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile, build_columns
 from ruvera.admin.csv_output import escape_cell, format_rows, iterate_part_paths, write_csv_parts
@@ -31,6 +32,13 @@ class RecipientState(Enum):
 StateCounts = Counter[RecipientState | CodeStatus | None]
 
 
+class MailingReport(NamedTuple):
+    """The number of members in each state, and the parts of the file for letters."""
+
+    counts: StateCounts
+    letter_paths: list[Path]
+
+
 def get_mailing_name(kind: MessageKind, round_number: int, view: LedgerView) -> str:
     """Return the name under which each code is sent once."""
     if kind is MessageKind.REMINDER:
@@ -51,6 +59,7 @@ class Mailing:
     codes: CodesFile
     view: LedgerView
     deliveries: DeliveryLog
+    letters_path: Path
 
     def iterate_rows(self) -> Iterator[CodeRow]:
         """Yield the latest row of each member who may be a recipient."""
@@ -85,20 +94,22 @@ class Mailing:
 
     def count_states(self) -> StateCounts:
         """Return the number of members in each state."""
-        counts: StateCounts = Counter(map(self.get_state, self.iterate_rows()))
-        counts.update(self.view.non_voters.count_unknown_additions())
-        return counts
+        return Counter(map(self.get_state, self.iterate_rows()))
 
-    def write_letters(self, path: Path) -> list[Path]:
-        """Replace `path` with the rows of the recipients whom email does not reach."""
-        for part_path in takewhile(Path.exists, iterate_part_paths(path)):
+    def write_letters(self) -> MailingReport:
+        """Replace `letters_path` with the rows of the recipients whom email does not reach."""
+        counts: StateCounts = Counter()
+        counts.update(self.view.non_voters.count_unknown_additions())
+        for part_path in takewhile(Path.exists, iterate_part_paths(self.letters_path)):
             part_path.unlink()
         columns = build_columns([*self.codes.columns[len(FIXED_COLUMNS) :], "reason"])
-        return write_csv_parts(path, columns, format_rows(self._generate_letter_rows()))
+        lines = format_rows(self._generate_letter_rows(counts))
+        return MailingReport(counts, write_csv_parts(self.letters_path, columns, lines))
 
-    def _generate_letter_rows(self) -> Iterator[list[str]]:
+    def _generate_letter_rows(self, counts: StateCounts) -> Iterator[list[str]]:
         for row in self.iterate_rows():
             state = self.get_state(row)
+            counts[state] += 1
             if state is RecipientState.NO_ADDRESS:
                 yield [*row.cells, "invalid address" if row.member.email else "no address"]
             elif state is RecipientState.REJECTED:

@@ -13,7 +13,7 @@ from typing import Protocol
 
 from ruvera.admin.codes_file import CodeRow
 from ruvera.admin.mail.delivery_log import Delivery
-from ruvera.admin.mail.mailing import Mailing, RecipientState, StateCounts
+from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState
 from ruvera.admin.mail.message import MessageComposer, encode_address
 from ruvera.admin.mail.settings import MailSettings
 from ruvera.admin.mail.smtp import SmtpConnection, SmtpUnavailableError
@@ -61,25 +61,19 @@ class MailSender:
         self._connection_error: SmtpUnavailableError | None = None
         self._failure: Exception | None = None
 
-    async def send_mailing(self, api: ApiClient) -> StateCounts:
-        """Send in passes until nothing is unsent or the retries end. Return the final counts."""
+    async def send_mailing(self, api: ApiClient) -> MailingReport:
+        """Send in passes until nothing is unsent or the retries end. Return the last report."""
         # A rejected message was not delivered, and its cause may have been corrected since.
-        await self._send_pass(api, (RecipientState.UNSENT, RecipientState.REJECTED))
-        counts = await self._count_states(api)
+        report = await self._send_pass(api, (RecipientState.UNSENT, RecipientState.REJECTED))
         for delay_s in self._settings.retry_delays_s:
-            if not (unsent_count := counts[RecipientState.UNSENT]):
+            if not (unsent_count := report.counts[RecipientState.UNSENT]):
                 break
             self._observer.report_retry(unsent_count, delay_s, self.deferral_reason)
             await asyncio.sleep(delay_s)
-            await self._send_pass(api, (RecipientState.UNSENT,))
-            counts = await self._count_states(api)
-        return counts
+            report = await self._send_pass(api, (RecipientState.UNSENT,))
+        return report
 
-    async def _count_states(self, api: ApiClient) -> StateCounts:
-        await self._mailing.view.refresh_view(api)
-        return self._mailing.count_states()
-
-    async def _send_pass(self, api: ApiClient, states: Collection[RecipientState]) -> None:
+    async def _send_pass(self, api: ApiClient, states: Collection[RecipientState]) -> MailingReport:
         rows = self._mailing.iterate_rows()
         async with asyncio.TaskGroup() as tasks:
             for _ in range(self._settings.connection_count):
@@ -88,6 +82,8 @@ class MailSender:
             raise self._failure
         if not self._has_connected and self._connection_error is not None:
             raise self._connection_error
+        await self._mailing.view.refresh_view(api)
+        return self._mailing.write_letters()
 
     async def _run_connection(
         self, api: ApiClient, rows: Iterator[CodeRow], states: Collection[RecipientState]
