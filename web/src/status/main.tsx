@@ -1,5 +1,5 @@
 import "../polyfills.ts";
-import { renderPage, siteName } from "../ui/layout.tsx";
+import { RECEIPT_CHECK_FRAGMENT, renderPage, siteName } from "../ui/layout.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatTime, translate } from "../ui/translation.ts";
 import { ConductCard } from "./conduct-card.tsx";
@@ -22,6 +22,9 @@ function StatusApp() {
     <>
       <StateCard {...{ snapshot, failure, isRetrying }} onRetry={retryPoll} />
       {snapshot && <Cards snapshot={snapshot} isStale={failure !== undefined} />}
+      <p class="source full-width">
+        <a href={`./${location.search}${RECEIPT_CHECK_FRAGMENT}`}>{translate("check.title")}</a>
+      </p>
     </>
   );
 }

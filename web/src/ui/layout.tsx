@@ -14,6 +14,9 @@ const PAGES = [
 ] as const;
 type PageName = (typeof PAGES)[number]["name"];
 
+/** With this fragment, the voter page starts at the check of a receipt file. */
+export const RECEIPT_CHECK_FRAGMENT = "#check-receipt";
+
 /** Only "success" is green, and the voter page uses it only for a verified receipt. */
 export type Tone = "neutral" | "warning" | "success";
 

@@ -29,6 +29,7 @@ export function CheckScreen({ checkReceipt, onBack }: CheckScreenProps) {
   return (
     <Screen title={translate("check.title")}>
       <p>{translate("check.text")}</p>
+      <p>{translate("check.ownership")}</p>
       <div class="field">
         <input
           id="receipt"

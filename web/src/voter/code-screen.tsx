@@ -1,5 +1,5 @@
 import { useContext, useRef, useState } from "preact/hooks";
-import { Notice } from "../ui/layout.tsx";
+import { Notice, RECEIPT_CHECK_FRAGMENT } from "../ui/layout.tsx";
 import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, translate } from "../ui/translation.ts";
@@ -20,8 +20,10 @@ export function CodeScreen({
   ...formProps
 }: CodeFormProps & Pick<CheckScreenProps, "checkReceipt">) {
   const context = useContext(SessionContext);
-  const [isChecking, setIsChecking] = useState(false);
+  const [isChecking, setIsChecking] = useState(location.hash === RECEIPT_CHECK_FRAGMENT);
   const toggleCheck = () => {
+    // The fragment would reopen the check whenever the code's form returns.
+    history.replaceState(null, "", location.pathname + location.search);
     setIsChecking(!isChecking);
   };
   return (

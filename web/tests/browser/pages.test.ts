@@ -396,8 +396,9 @@ describe("voter page", () => {
     await election.castPythonBallots();
     const receiptPath = await downloadFile(page, "Save receipt");
     const checkTab = await page.context().newPage();
-    await checkTab.goto(election.siteUrl);
-    await clickButton(checkTab, "Check a receipt file");
+    await checkTab.goto(`${election.siteUrl}status.html`);
+    await checkTab.getByRole("link", { name: "Check a receipt file" }).click();
+    await checkTab.getByText("A receipt does not prove whose ballot it is").waitFor();
     const reportStatuses: unknown[] = [];
     await page.context().route("**/v1/checkpoints", async (route) => {
       const response = await route.fetch();
