@@ -155,6 +155,7 @@ Models wrote every review here; none is an expert audit.
 - [Reviews of release 0.4.0](reviews/reviews-0.4.md)
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
 - [Tenth review](reviews/tenth-review.md)
+- [Elections with trustees on real processes](reviews/trustees-on-real-processes.md)
 - [Walk-through as a new user](reviews/user-walk-through.md)
 - [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
 
