@@ -134,7 +134,7 @@ def measure_mailing(member_count: int, connection_count: int) -> str:
     multiple=True,
     default=[20_000, 200_000],
 )
-@click.option("--connections", "connection_count", type=click.IntRange(1, 64), default=4)
+@click.option("--connections", "connection_count", type=click.IntRange(1, 64), default=32)
 @click.option("--repeats", "repeat_count", type=click.IntRange(1, 10), default=3)
 def main(member_counts: list[int], connection_count: int, repeat_count: int) -> None:
     for member_count in member_counts:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import click
+import uvloop
 
 from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes import check_private_path
@@ -21,7 +22,7 @@ from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState, ge
 from ruvera.admin.mail.message import SAMPLE_CODE, MessageComposer, MessageText, encode_address
 from ruvera.admin.mail.sender import MailSender
 from ruvera.admin.mail.settings import MailSettings, load_mail_settings
-from ruvera.admin.mail.smtp import SmtpConnection
+from ruvera.admin.mail.smtp import SmtpConnection, create_tls_context
 from ruvera.admin.mail.template import BUILT_IN_DIRECTORY, MessageKind
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
@@ -114,7 +115,7 @@ def send_test_message(
         raise InputError(f"--to {recipient!r} is not one email address")
     composer = MessageComposer(manifest, codes, settings)
     text = _compose_sample(composer, kind, manifest, codes, member_id, language)
-    connection = SmtpConnection(settings, _read_password(settings))
+    connection = SmtpConnection(settings, create_tls_context(settings), _read_password(settings))
 
     async def send_message() -> None:
         try:
@@ -172,7 +173,9 @@ def send_messages(
         if message_count := counts[RecipientState.UNSENT] + counts[RecipientState.REJECTED]:
             if not is_confirmed:
                 _confirm_mailing(settings, message_count)
-            create_connection = partial(SmtpConnection, settings, _read_password(settings))
+            create_connection = partial(
+                SmtpConnection, settings, create_tls_context(settings), _read_password(settings)
+            )
             with click.progressbar(
                 length=message_count,
                 label="Sending",
@@ -216,7 +219,7 @@ def _run_with_api(manifest: Manifest, request: Callable[[ApiClient], Awaitable[T
         async with ApiClient(manifest) as api:
             return await request(api)
 
-    return run_until_terminated(run_request())
+    return run_until_terminated(run_request(), uvloop.new_event_loop)
 
 
 def _open_history(manifest: Manifest) -> AmendmentHistory:

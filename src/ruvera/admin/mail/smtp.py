@@ -25,10 +25,20 @@ class Refusal(NamedTuple):
     reason: str
 
 
-class SmtpConnection:
-    """Sends messages one at a time. The server's certificate and name are always verified."""
+def create_tls_context(settings: MailSettings) -> ssl.SSLContext:
+    """Return the context that verifies the server's certificate and name."""
+    try:
+        return ssl.create_default_context(cafile=settings.ca_file or None)
+    except OSError as error:
+        raise InputError(f"cannot read ca_file {settings.ca_file}: {error}") from error
 
-    def __init__(self, settings: MailSettings, password: str | None) -> None:
+
+class SmtpConnection:
+    """Sends messages one at a time."""
+
+    def __init__(
+        self, settings: MailSettings, tls_context: ssl.SSLContext, password: str | None
+    ) -> None:
         self._server_name = f"the mail server {settings.host}:{settings.port}"
         self._sender = parse_mailbox("sender", settings.sender)[1]
         self._client = aiosmtplib.SMTP(
@@ -38,7 +48,7 @@ class SmtpConnection:
             password=password,
             use_tls=settings.security == "tls",
             start_tls=settings.security == "starttls",
-            cert_bundle=settings.ca_file or None,
+            tls_context=tls_context,
             timeout=TIMEOUT_S,
         )
 
