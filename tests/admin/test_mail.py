@@ -168,6 +168,13 @@ def test_a_message_that_is_always_deferred_fails_the_command_and_is_sent_later(e
     assert server.list_recipients() == list_addresses(range(12))
 
 
+def test_a_server_that_limits_connections_gets_every_message_in_one_pass(election, server):
+    server.max_connection_count = 1
+    write_settings(server, connection_count=8, retry_delays_s=[])
+    election.run_command(INVITE)
+    assert server.list_recipients() == list_addresses(range(12))
+
+
 def test_many_rejections_in_a_row_stop_the_command(election, server, monkeypatch):
     monkeypatch.setattr("ruvera.admin.mail.sender.MAX_CONSECUTIVE_REJECTIONS", 3)
     write_settings(server, connection_count=1)

@@ -26,6 +26,8 @@ class SmtpServer:
         self.envelopes = []
         self.rcpt_replies, self.data_replies = defaultdict(list), defaultdict(list)
         self.on_message = None
+        self.max_connection_count = 64
+        self._protocols = set()
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         self.authority.issue_cert(name).configure_cert(context)
         listener = socket.create_server(("127.0.0.1", 0))
@@ -68,6 +70,14 @@ class SmtpServer:
             for envelope in self.envelopes
             if envelope.rcpt_tos == [address]
         ]
+
+    async def handle_EHLO(self, server, session, _envelope, hostname, replies):
+        self._protocols = {item for item in self._protocols if item.transport} - {server}
+        if len(self._protocols) >= self.max_connection_count:
+            return ["421 Too many connections"]
+        self._protocols.add(server)
+        session.host_name = hostname
+        return replies
 
     async def handle_RCPT(self, server, _session, envelope, address, _options):
         if self.rcpt_replies[address]:

@@ -124,7 +124,7 @@ def send_test_message(
             if refusal := await connection.send_message(address, data):
                 raise RuveraError(f"the mail server did not accept the message: {refusal.reason}")
         finally:
-            connection.close_connection()
+            await connection.close_connection()
 
     run_until_terminated(send_message())
     click.echo(f"The mail server accepted the message to {recipient}. Its code is a dummy.")

@@ -91,6 +91,9 @@ class MailSender:
         """Send rows of the shared iterator `rows` until it ends or a connection fails."""
         connection = self._create_connection()
         try:
+            # First, so that a connection beyond the server's limit takes no row from the others.
+            await connection.ensure_connected()
+            self._has_connected = True
             for row_count, row in enumerate(rows, 1):
                 if self._failure is not None:
                     break
@@ -105,7 +108,7 @@ class MailSender:
             # The other connections finish their messages, which cancellation would leave unknown.
             self._failure = self._failure or error
         finally:
-            connection.close_connection()
+            await connection.close_connection()
 
     async def _send_row(
         self,
@@ -117,7 +120,6 @@ class MailSender:
         mailing = self._mailing
         await self._wait_for_rate_limit()
         await connection.ensure_connected()
-        self._has_connected = True
         # This follows every wait, during which the code may have been withdrawn.
         await mailing.view.refresh_view(api)
         state = mailing.get_state(row)

@@ -2,6 +2,7 @@
 
 import re
 import ssl
+from contextlib import suppress
 from typing import NamedTuple
 
 import aiosmtplib
@@ -10,6 +11,7 @@ from ruvera.admin.mail.settings import MailSettings, parse_mailbox
 from ruvera.errors import InputError, RuveraError
 
 TIMEOUT_S = 120.0
+_QUIT_TIMEOUT_S = 1.0
 _AUTHENTICATION_REQUIRED = 530
 _ENHANCED_STATUS_PATTERN = re.compile(r"[45]\.\d{1,3}\.\d{1,3}\b")
 
@@ -92,8 +94,10 @@ class SmtpConnection:
             return Refusal(False, "the connection was lost or timed out")
         return None
 
-    def close_connection(self) -> None:
-        """Disconnect at once."""
+    async def close_connection(self) -> None:
+        """Disconnect, with the QUIT that servers expect of a legitimate sender."""
+        with suppress(aiosmtplib.SMTPException, OSError):
+            await self._client.quit(timeout=_QUIT_TIMEOUT_S)
         self._client.close()
 
     def _create_sender_error(self, error: Exception) -> InputError:
