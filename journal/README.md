@@ -63,6 +63,7 @@ Models wrote every review here; none is an expert audit.
 - [Gateway-local clusters](decisions/local-clusters.md)
 - [Only an operator declares evidence lost](decisions/lost-evidence.md)
 - [Malicious servers in the simulation, and suspensions](decisions/malicious-servers.md)
+- [Mail](decisions/mail.md)
 - [Serve only manifest version 4](decisions/manifest-version-4.md)
 - [Server CPU with more than two options](decisions/many-options.md)
 - [An import never misreads a list](decisions/member-list-import.md)

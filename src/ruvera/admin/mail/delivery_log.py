@@ -11,6 +11,8 @@ from ruvera.election.files import create_directory
 from ruvera.errors import InputError
 
 DELIVERY_LOG_VERSION = 1
+# The replies that arrive within this time share one fsync.
+_COMMIT_DELAY_S = 0.002
 
 
 class GrantId(NamedTuple):
@@ -31,6 +33,7 @@ class DeliveryLog:
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._connection = connection
+        self._commit_task: asyncio.Task[None] | None = None
 
     def get_delivery(self, grant_id: GrantId) -> Delivery | None:
         """Return what was recorded for `grant_id`."""
@@ -50,7 +53,12 @@ class DeliveryLog:
         await self._commit_changes()
 
     async def _commit_changes(self) -> None:
-        await asyncio.sleep(0)
+        self._commit_task = self._commit_task or asyncio.create_task(self._commit_after_delay())
+        await asyncio.shield(self._commit_task)
+
+    async def _commit_after_delay(self) -> None:
+        await asyncio.sleep(_COMMIT_DELAY_S)
+        self._commit_task = None
         self._connection.commit()
 
 

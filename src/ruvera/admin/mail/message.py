@@ -80,7 +80,7 @@ class MessageComposer:
         self.default_languages = self._select_default_languages()
         self._sender_domain = parse_mailbox("sender", settings.sender)[1].rpartition("@")[2]
         self._get_election_values = lru_cache(64)(self._compute_election_values)
-        # Folding the headers takes five times as long as the rest of a message.
+        # Folding headers is slow, and these are the same for each language.
         self._get_common_headers = lru_cache(64)(self._encode_common_headers)
 
     def find_language(self, name: str) -> str | None:

@@ -1,0 +1,51 @@
+# Mail
+
+**Problem.** A first-time officer of 0.5.0 had to write a mail program. It must skip nobody after a crash, send no withdrawn code, keep
+codes out of logs, and send 1,000 messages a second in memory that does not grow with the roll.
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Resuming | A SQLite row for each reply, durable before that connection's next message. A pass over the codes files sends what has no row, so deferrals, crashes and added members are one case. | A stored queue holds codes or goes stale after an amendment. A file offset cannot express deferrals or replies out of order. |
+| A row's key | The voter index and the nonce of the granting amendment, which a restoration keeps | A hash of the code derives from a secret for no gain. A member ID would hide a reissued code. |
+| A second reminder | An explicit `--round` | Starting one when the last is complete mails everyone twice after a crash in the final step. |
+| Withdrawn codes | Each message is checked against amendments that are at most 1 s old, after every wait | One check at the start is hours old at 10 messages a second. Holding the officer's lock would block revocations for as long. |
+| Notice of a recovery | All non-voters, in conditional words | The ledger cannot name the ballots that it lost. A snapshot of voters on the officer's computer misses the latest ones, which are those that a recovery drops. Exposed members also need first-time voters beside them. |
+| Rejections | Tried again by the next run; 50 new ones in a row stop the command | A final rejection turns a quota or a relay error into letters for the whole roll. |
+| Reply texts | Kept for `MAIL` and `RCPT`; only the numbers for `DATA` | A content filter may quote the link. |
+| Format | Plain text; the subject takes no member's value; `To` has no display name | HTML needs escaping and a second text in each language. |
+| Domains | The `idna` package | The standard codec maps `ß` to `ss`, and would send a code to another domain. |
+
+Memory still grows by one byte for each member (who has voted), and with the amendments.
+
+## Speed
+
+All runs are of `benchmarks/mail_throughput.py`, with STARTTLS and fsync, on three cores of a shared Intel Xeon that also ran aiosmtpd and three tally servers.
+The load of other jobs varied from 7 to 41, so the rows compare only roughly.
+
+| Version | Connections | Members | Messages/s | CPU of the command for each |
+| --- | --- | --- | --- | --- |
+| First, at a load of 35 | 4 | 10,000 | 381, 427 | 1.5 ms |
+| Counting and letters in one pass | 4 | 10,000 | 546, 629 | 1.3 to 1.5 ms |
+| The same | 16; 64 | 20,000 | 841; 726 | 1.1; 1.5 ms |
+| uvloop and one TLS context | 4; 16 | 20,000 | 690; 948 | 1.1; 0.94 ms |
+| The same | 32 | 20,000 | 872, 967, 987 | 0.91 to 1.0 ms |
+| The same | 32 | 100,000 | 989 | 0.91 ms |
+| The same, later, at a load of 3 to 6 | 32 | 20,000 | 775, 782, 863 | 1.05 to 1.15 ms |
+| One fsync for the replies of 2 ms; run at the same time as the row above, on other cores | 32 | 20,000 | 855, 882, 936 | 0.98 to 1.08 ms |
+
+The target of 1,000 a second is missed. The command fills one core, so the next step is a second process.
+
+Peak memory was 71 MiB for 20,000 members and 73 MiB for 100,000. With a TLS context for each of 64 connections it was 141 MiB.
+
+The limit is the four round trips of a message. A bare loop that sent one constant message over four connections reached 1,011 a second with aiosmtplib, 1,019 on
+uvloop, and 796 with `smtplib` in threads. aiosmtpd itself spent 0.84 ms on each, which allows about 1,200 a second.
+
+## What failed
+
+- On uvloop the command ignored SIGTERM, which the test of a killed command found. The first guess, handlers left by an earlier loop, was wrong.
+  Adding the handlers inside the running loop fixed it.
+- A connection took a row before it connected, so a server with a connection limit deferred one member for each refused connection in every pass.
+
+Not tested: any SMTP server but aiosmtpd, and a power loss.
