@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
+from ruvera.election.deposit_entries import DepositsRecorded, TrusteeEntry
 from ruvera.election.entries import (
     ClusterOpened,
     ConsensusEntry,
@@ -153,6 +154,9 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
         assert forged_types.issuperset(get_args(Entry))
 
         expected_types = set(get_args(Entry)) - {*get_args(ConsensusEntry), ExposureProved}
+        # A forger lacks their signatures, so an honest leader refuses them before the ledger.
+        inadmissible_types = {DepositsRecorded, *get_args(TrusteeEntry)}
+        expected_types -= inadmissible_types
         if not requires_receipts and not election.ledger.subtotals:
             # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.
             expected_types.remove(SubtotalCommitted)
@@ -163,6 +167,7 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
 
         # Only a replay, which is chosen at random, gets a subtotal past an honest leader.
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
+        assert inadmissible_types.isdisjoint(type(item[1]) for item in election.ledger.entries)
 
 
 def test_split_after_the_result_stops_no_server_and_changes_no_result():

@@ -11,8 +11,8 @@ from tests.simulation.test_coordinator_rules import BEFORE_DEAL
 
 
 def reserve_surplus_voters(monkeypatch, surplus_voters):
-    def create_opening(cluster_id, coordinator, voters, *fields):
-        return ClusterOpened(cluster_id, coordinator, voters + surplus_voters, *fields)
+    def create_opening(cluster_id, coordinator, voters, *fields, **keywords):
+        return ClusterOpened(cluster_id, coordinator, voters + surplus_voters, *fields, **keywords)
 
     monkeypatch.setattr("ruvera.node.coordinator.dealing.ClusterOpened", create_opening)
     monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
