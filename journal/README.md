@@ -62,8 +62,8 @@ Models wrote every review here; none is an expert audit.
 - [Shortening the wait in the lobby](decisions/lobby-order.md)
 - [Gateway-local clusters](decisions/local-clusters.md)
 - [Only an operator declares evidence lost](decisions/lost-evidence.md)
-- [Malicious servers in the simulation, and suspensions](decisions/malicious-servers.md)
 - [Mail](decisions/mail.md)
+- [Malicious servers in the simulation, and suspensions](decisions/malicious-servers.md)
 - [Serve only manifest version 4](decisions/manifest-version-4.md)
 - [Server CPU with more than two options](decisions/many-options.md)
 - [An import never misreads a list](decisions/member-list-import.md)
@@ -73,11 +73,11 @@ Models wrote every review here; none is an expert audit.
 - [Browsers without Ed25519 and X25519](decisions/older-browsers.md)
 - [One total, attestations that name their ledger, and the officer's confirmation](decisions/one-total.md)
 - [Ten times the peak, and beyond](decisions/overload-control.md)
+- [Deposits on the voter page](decisions/page-deposits.md)
 - [The page's round trips](decisions/page-round-trips.md)
 - [What the pages say about times and servers](decisions/page-status.md)
 - [The page's storage is a log of revisions](decisions/page-storage.md)
 - [Vector ballots in the browser](decisions/page-vector-ballots.md)
-- [Deposits on the voter page](decisions/page-deposits.md)
 - [Placing coordinators and attesters](decisions/placement.md)
 - [Privacy tests and fuzzing](decisions/privacy-tests-and-fuzzing.md)
 - [Where the cluster protocol departs from the starting design](decisions/protocol-departures.md)
@@ -106,6 +106,7 @@ Models wrote every review here; none is an expert audit.
 - [Simulator design](decisions/simulator-design.md)
 - [Slow devices: separate queues, batches, or nothing](decisions/slow-devices.md)
 - [A region's return, and a successor that resumes](decisions/standby-and-return.md)
+- [The lobby of an election with trustees](decisions/standing-lobby.md)
 - [The election state machine](decisions/state-machine.md)
 - [Keeping the ballot out of the stored state](decisions/stored-device-state.md)
 - [A stronger simulated adversary](decisions/stronger-adversary.md)
@@ -114,6 +115,7 @@ Models wrote every review here; none is an expert audit.
 - [Claiming tickets before a roster](decisions/ticket-claims.md)
 - [Time by ticks](decisions/ticks.md)
 - [Whether aiofastnet and picows are worth their pins](decisions/transport-libraries.md)
+- [A trustee is a mirror that derives its duties from the ledger](decisions/trustee.md)
 - [Two-phase close, and consent to aborts](decisions/two-phase-close.md)
 - [The two-phase commit](decisions/two-phase-commit.md)
 - [Terms that survive a restored disk](decisions/unique-terms.md)
@@ -134,6 +136,7 @@ Models wrote every review here; none is an expert audit.
 - [Figures on one machine](measurements/one-machine-figures.md)
 - [Power loss on separate machines](measurements/power-loss.md)
 - [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)
+- [Vector ballots and the standing cluster at the peak, on 8 servers](measurements/standing-cluster-at-peak.md)
 - [Smaller storage faults](measurements/storage-observations.md)
 - [Comparing latency policies in virtual time](measurements/virtual-latency.md)
 
@@ -154,7 +157,9 @@ Models wrote every review here; none is an expert audit.
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
 - [The last checks of 0.5.0](reviews/release-0.5-checks.md)
 - [Reviews of release 0.4.0](reviews/reviews-0.4.md)
+- [Review of rollback reports, mirrors, ticks and lost evidence](reviews/rollbacks-mirrors-and-ticks.md)
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
+- [Review of the standing cluster's secrecy and count](reviews/standing-cluster.md)
 - [Tenth review](reviews/tenth-review.md)
 - [Elections with trustees on real processes](reviews/trustees-on-real-processes.md)
 - [Walk-through as a new user](reviews/user-walk-through.md)
