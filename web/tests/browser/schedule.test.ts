@@ -172,6 +172,7 @@ test("the grace after an extension does not show the end of the first one", asyn
   await sleep(3000); // One poll asks several servers.
   await page.waitForResponse("**/v1/status");
   expect(await page.getByText("Grace period: until").count()).toBe(0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("one server's false status changes nothing for a member with a verified one", async () => {

@@ -11,10 +11,18 @@ import {
   chromium,
   type Page,
 } from "playwright-core";
-import { expect, onTestFinished } from "vitest";
+import { afterEach, expect, onTestFinished } from "vitest";
 
 const VIEWPORTS = { desktop: { width: 1280, height: 800 }, phone: { width: 360, height: 740 } };
 const ACTION_TIMEOUT_MS = 120_000;
+
+const openContexts = new Set<BrowserContext>();
+
+// This precedes each onTestFinished. A route handler fails once its server or context is closed.
+afterEach(async () => {
+  const owners = [...openContexts].flatMap((context) => [context, ...context.pages()]);
+  await Promise.allSettled(owners.map((owner) => owner.unrouteAll({ behavior: "ignoreErrors" })));
+});
 
 /** Returns the value of the environment variable `variableName`, or the path of `name` on PATH. */
 export function findExecutable(variableName: string, name: string): string | undefined {
@@ -45,6 +53,7 @@ export async function openDevice(
     reducedMotion: "reduce",
     ...options,
   });
+  openContexts.add(context);
   context.setDefaultTimeout(ACTION_TIMEOUT_MS);
   const errors: string[] = [];
   context.on("weberror", (error) => errors.push(error.error().message));
@@ -60,17 +69,11 @@ export async function openDevice(
         console.log(await page.innerText("main", { timeout: 1000 }).catch(String));
       console.log(messages.slice(-10).join("\n"));
     }
-    await closeContext(context);
+    openContexts.delete(context);
+    await context.close();
     expect(errors).toEqual([]);
   });
   return context.newPage();
-}
-
-/** Closes `context` after its route handlers, which would otherwise fail on disposed responses. */
-async function closeContext(context: BrowserContext): Promise<void> {
-  for (const owner of [context, ...context.pages()])
-    await owner.unrouteAll({ behavior: "ignoreErrors" });
-  await context.close();
 }
 
 export async function waitForHeading(page: Page, name: string): Promise<void> {
