@@ -66,7 +66,7 @@ class Report:
         return True
 
     def append(
-        self, payload: bytes, known_verdict: bytes | None = None, is_vouched: bool = False
+        self, payload: bytes, known_verdict: bytes | None = None, is_prevalidated: bool = False
     ) -> bytes:
         end_s = monotonic() + self.judge_us / 1e6
         while monotonic() < end_s:

@@ -17,7 +17,7 @@ from tests.support.elections import TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder
 
 CLUSTER_SIZE = 25
-MODES = ("all rules", "vouched", "known verdicts")
+MODES = ("all rules", "prevalidated", "known verdicts")
 SLOT_VALUES = (12, 4, 3, 2, 1, 1, 0)
 
 
@@ -63,7 +63,7 @@ def replay_ledger(ledger: LedgerBuilder, mode: str) -> tuple[int, ...] | None:
         with measure_cpu_time(f"{phase_name}, {mode}", cluster_count):
             for payload, verdict in ledger.log[machine.size : size]:
                 known_verdict = verdict if mode == "known verdicts" else None
-                machine.append(payload, known_verdict, is_vouched=mode == "vouched")
+                machine.append(payload, known_verdict, is_prevalidated=mode == "prevalidated")
                 machine.commit(machine.size)
     machine.append(b"")
     with measure_cpu_time("truncation"):

@@ -224,7 +224,7 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
     for process in processes:
         process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-    # A key directory's excerpt of the opening may otherwise preserve the reissue.
+    # A key directory's segment of the opening may otherwise preserve the reissue.
     directories = ("data", "test-keys")
     for name in directories:
         shutil.copytree(name, f"old-{name}")

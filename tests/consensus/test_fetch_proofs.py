@@ -75,7 +75,7 @@ def test_verdicts_under_a_checkpoint_are_not_computed_again(monkeypatch):
     cluster.world.run_for(1)
     judged_payloads, append = set(), Server.append
 
-    def record_judgement(server, payload, known_verdict=None, is_vouched=False, get_root=None):
+    def record_judgement(server, payload, known_verdict=None, is_prevalidated=False, get_root=None):
         if known_verdict is None:
             judged_payloads.add(payload)
         return append(server, payload, known_verdict)

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.catch_up import MIN_PROVED_VERDICTS
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
 from ruvera.consensus.messages import (
     Append,
     FetchReply,
@@ -20,9 +19,10 @@ from ruvera.consensus.messages import (
     PreVoteRequest,
     RelayRequest,
 )
-from ruvera.consensus.offer_table import MAX_STALLED_POLLS
 from ruvera.consensus.quorum import COLD_START_DELAY_S
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
+from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import (
     Checkpoint,

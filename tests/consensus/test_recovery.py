@@ -7,7 +7,7 @@ from ruvera.consensus.errors import CorruptLedgerError, ForkError
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import FetchReply, LockOffer, LogRecord, VoteReply
 from ruvera.consensus.payloads import decode_consensus_entry
-from ruvera.consensus.recovery import verify_stored_log
+from ruvera.consensus.startup.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.crypto.merkle import EMPTY_ROOT
@@ -288,7 +288,7 @@ def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_
 
 
 class AcceptingMachine:
-    def append(self, payload, known_verdict=None, is_vouched=False, get_root=None):
+    def append(self, payload, known_verdict=None, is_prevalidated=False, get_root=None):
         return known_verdict or b"accepted"
 
     def truncate(self, size):

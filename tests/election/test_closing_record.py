@@ -2,9 +2,9 @@
 
 import pytest
 
-from ruvera.consensus.excerpts import MAX_EXCERPT_BYTES
+from ruvera.consensus.startup.segments import MAX_SEGMENT_BYTES
 from ruvera.election.checkpoint import Checkpoint, QuorumKind
-from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore, KeyDirectoryRecord
+from ruvera.election.closing_record import FileKeyDirectoryStore, KeyDirectoryRecord, SegmentKind
 from ruvera.errors import InputError
 
 ROOT_A, ROOT_B = b"a" * 32, b"b" * 32
@@ -46,9 +46,9 @@ def test_unusable_key_directory_is_reported_at_the_start(tmp_path):
         FileKeyDirectoryStore(tmp_path, bytes(32)).register_election()
 
 
-def test_largest_excerpt_is_stored_beside_the_record(tmp_path):
-    store, data = FileKeyDirectoryStore(tmp_path, bytes(32)), bytes(MAX_EXCERPT_BYTES + 2**20)
+def test_largest_segment_is_stored_beside_the_record(tmp_path):
+    store, data = FileKeyDirectoryStore(tmp_path, bytes(32)), bytes(MAX_SEGMENT_BYTES + 2**20)
     store.register_election()
-    store.write_excerpt(ExcerptKind.CLOSE, data)
-    assert [store.read_excerpt(kind) for kind in ExcerptKind] == [None, data, None]
+    store.write_segment(SegmentKind.CLOSE, data)
+    assert [store.read_segment(kind) for kind in SegmentKind] == [None, data, None]
     assert store.read_record() == KeyDirectoryRecord()

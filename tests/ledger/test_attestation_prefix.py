@@ -21,8 +21,8 @@ def check_subtotal_is_refused(ledger, entry):
     """Submit `entry` in every way, and require an exact result without it."""
     ledger.rng.seed("cluster IDs of the remaining ledger")
     ledger.open_cluster(VOTERS, entry.subtotal.cluster_id)
-    vouched_verdict = ledger.machine.append(encode_entry(entry), is_vouched=True)
-    assert decode_verdict(vouched_verdict).rejection == Rejection.WRONG_PREFIX
+    prevalidated_verdict = ledger.machine.append(encode_entry(entry), is_prevalidated=True)
+    assert decode_verdict(prevalidated_verdict).rejection == Rejection.WRONG_PREFIX
     ledger.machine.truncate(len(ledger.log))
     assert ledger.append_entry(entry).rejection == Rejection.WRONG_PREFIX
     renamed = replace(entry, prefix_digest=ledger.state.prefix_digest)

@@ -155,7 +155,7 @@ def test_total_is_exact_across_summation_batches():
 
 def test_vouching_for_an_admissible_payload_never_changes_its_verdict(ledger):
     rng = Random(1)
-    machine, vouched = ElectionMachine(ELECTION.manifest), ElectionMachine(ELECTION.manifest)
+    machine, prevalidated = ElectionMachine(ELECTION.manifest), ElectionMachine(ELECTION.manifest)
     inadmissible_count = 0
     for index, (payload, expected_verdict) in enumerate(ledger.log):
         variants = [item for item, _ in ledger.log]
@@ -166,18 +166,18 @@ def test_vouching_for_an_admissible_payload_never_changes_its_verdict(ledger):
         for variant in variants:
             verdict = machine.append(variant)
             if machine.is_admissible(variant):
-                assert vouched.append(variant, is_vouched=True) == verdict
+                assert prevalidated.append(variant, is_prevalidated=True) == verdict
             else:
                 assert not decode_verdict(verdict).is_accepted
                 inadmissible_count += 1
             machine.truncate(index)
-            vouched.truncate(index)
-        assert machine.append(payload) == vouched.append(payload, is_vouched=True)
+            prevalidated.truncate(index)
+        assert machine.append(payload) == prevalidated.append(payload, is_prevalidated=True)
         assert machine.is_admissible(payload) or not decode_verdict(expected_verdict).is_accepted
         machine.commit(index + 1)
-        vouched.commit(index + 1)
+        prevalidated.commit(index + 1)
     assert inadmissible_count > 300
-    assert vouched.committed.counts == (9, 12, 6)
+    assert prevalidated.committed.counts == (9, 12, 6)
 
 
 def test_vouching_skips_only_the_checks_of_a_clusters_two_entries(ledger):
@@ -187,8 +187,10 @@ def test_vouching_skips_only_the_checks_of_a_clusters_two_entries(ledger):
         for name in {"signature", "statements", "attestations"} & set(entry.__struct_fields__):
             forgery = replace(entry, **{name: bytes(64) if name == "signature" else ()})
             verdicts = []
-            for is_vouched in (False, True):
-                verdicts.append(machine.append(encode_entry(forgery), is_vouched=is_vouched))
+            for is_prevalidated in (False, True):
+                verdicts.append(
+                    machine.append(encode_entry(forgery), is_prevalidated=is_prevalidated)
+                )
                 machine.truncate(index)
             if verdicts[0] != verdicts[1]:
                 assert not machine.is_admissible(encode_entry(forgery))

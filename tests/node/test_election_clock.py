@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind, sign_amendment
 from ruvera.election.entries import GraceEnded, GraceStarted
 from ruvera.errors import VerificationError

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from tests.node.ceremony import Ceremony

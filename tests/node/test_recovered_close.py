@@ -2,9 +2,9 @@
 
 import pytest
 
-from ruvera.consensus.excerpts import load_excerpt
-from ruvera.consensus.recovery import record_recovery_consent
-from ruvera.election.closing_record import ExcerptKind, KeyDirectoryRecord
+from ruvera.consensus.startup.recovery import record_recovery_consent
+from ruvera.consensus.startup.segments import load_segment
+from ruvera.election.closing_record import KeyDirectoryRecord, SegmentKind
 from ruvera.election.entries import GraceStarted
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
@@ -64,7 +64,7 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
 ):
     hosts = list_signers_first(ceremony)[:QUORUM]
     for store in ceremony.closing_stores:
-        store.excerpts.clear()
+        store.segments.clear()
     for host in hosts[:restored_count]:
         ceremony.closing_stores[host.index].record = KeyDirectoryRecord()
     recover_servers(ceremony, hosts, stale_count=QUORUM, may_discard_commits=True)
@@ -87,7 +87,7 @@ def test_upgrade_after_the_result_stores_the_close(ceremony, has_certificate):
     for host, store in zip(ceremony.hosts, ceremony.closing_stores, strict=True):
         certificate = store.record.certificate if has_certificate else None
         store.record = KeyDirectoryRecord(root=store.record.root, certificate=certificate)
-        store.excerpts.clear()
+        store.segments.clear()
         host.start()
     ceremony.world.run_for(20)
     for host in ceremony.hosts:
@@ -116,33 +116,33 @@ def test_upgrade_of_a_long_ledger_stores_the_opening():
     ceremony.world.run_for(2)
     host, store = ceremony.hosts[0], ceremony.closing_stores[0]
     host.crash()
-    store.excerpts.clear()
+    store.segments.clear()
     host.start()
     ceremony.world.run_for(20)
-    excerpt = load_excerpt(store, ceremony.election.manifest, ExcerptKind.OPENING)
-    assert excerpt is not None and excerpt.first_index == 0
-    assert excerpt.checkpoint.size > host.program.state.opened_index
+    segment = load_segment(store, ceremony.election.manifest, SegmentKind.OPENING)
+    assert segment is not None and segment.first_index == 0
+    assert segment.checkpoint.size > host.program.state.opened_index
 
 
 def test_damaged_copies_of_the_close_are_ignored(ceremony):
     hosts = list_signers_first(ceremony)[:QUORUM]
     for host in hosts[1:]:
-        excerpts = ceremony.closing_stores[host.index].excerpts
-        data = bytearray(excerpts[ExcerptKind.CLOSE])
+        segments = ceremony.closing_stores[host.index].segments
+        data = bytearray(segments[SegmentKind.CLOSE])
         data[len(data) * (host.index + 1) // 10] ^= 1
-        excerpts[ExcerptKind.CLOSE] = bytes(data)
+        segments[SegmentKind.CLOSE] = bytes(data)
     recover_servers(ceremony, hosts, stale_count=QUORUM)
     assert ceremony.get_distinct_counts() == {FINAL_COUNTS}
 
 
 @pytest.fixture
-def short_excerpts(monkeypatch):
-    monkeypatch.setattr("ruvera.consensus.excerpts.MAX_EXCERPT_ENTRIES", 1)
+def short_segments(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.startup.segments.MAX_SEGMENT_ENTRIES", 1)
 
 
 @pytest.mark.parametrize("has_mirror", [True, False])
 def test_logs_that_end_before_the_stored_close_yield_a_result_only_with_a_mirror(
-    short_excerpts, ceremony, has_mirror
+    short_segments, ceremony, has_mirror
 ):
     with SimulatedMirror(ceremony.world, ceremony.election.manifest) as mirror:
         for host in ceremony.hosts:

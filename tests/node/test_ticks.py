@@ -5,7 +5,7 @@ from math import inf
 
 import pytest
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.entries import ClusterOpened, GraceTicked, VotingTicked, encode_entry
 from ruvera.ledger import ticks
 from ruvera.ledger.state import Phase

@@ -3,7 +3,7 @@
 import logging
 
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.entries import encode_entry
 from tests.simulation.malicious_election import MaliciousElection

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.deposit_entries import (
     DepositsAbandoned,
     DepositsChecked,

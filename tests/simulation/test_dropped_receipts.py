@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.read_barrier import BarrierRequest
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import encode_entry
 from ruvera.node.routing import Envelope

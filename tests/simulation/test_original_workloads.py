@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.node.lobby.placement import Placement
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.operators import Operators

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from ruvera.consensus import messages
 from ruvera.consensus.authentication import sign_append
-from ruvera.consensus.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
 from ruvera.consensus.quorum import COLD_START_DELAY_S
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election import entries
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.serialization import encode

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent

@@ -8,7 +8,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.entries import RollbackReported, encode_entry, try_decode_entry
 from ruvera.ledger.rollbacks import classify_checkpoint
@@ -27,15 +27,15 @@ GRACE_S = 10
 def create_snapshots(election):
     election.world.run_for(5)
     hosts = zip(election.world.hosts, election.closing_stores, strict=True)
-    return [(host.disk.create_snapshot(), s.record, copy(s.excerpts)) for host, s in hosts]
+    return [(host.disk.create_snapshot(), s.record, copy(s.segments)) for host, s in hosts]
 
 
 def restart_servers(election, snapshots=None, *, has_consent):
     for host, store in zip(election.world.hosts, election.closing_stores, strict=True):
         election.crash_server(host.index)
         if snapshots:
-            disk, store.record, excerpts = snapshots[host.index]
-            store.excerpts = copy(excerpts)
+            disk, store.record, segments = snapshots[host.index]
+            store.segments = copy(segments)
             host.restore_disk(disk)
         if has_consent:
             record_recovery_consent(host.disk, election.manifest)

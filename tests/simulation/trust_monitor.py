@@ -65,7 +65,7 @@ class TrustMonitor(LedgerMonitor):
         def check_append(
             payload: bytes,
             known_verdict: bytes | None = None,
-            is_vouched: bool = False,
+            is_prevalidated: bool = False,
             get_root=None,
         ) -> bytes:
             index = context.machine.size
@@ -73,7 +73,7 @@ class TrustMonitor(LedgerMonitor):
             for restored_index in range(len(log_digests) - 1, index):
                 [pair] = context.replica.read_entries(restored_index, 1)
                 extend_log(restored_index, pair, is_computed=False)
-            verdict = append_payload(payload, known_verdict, is_vouched, get_root)
+            verdict = append_payload(payload, known_verdict, is_prevalidated, get_root)
             extend_log(index, (payload, verdict), is_computed=known_verdict is None)
             return verdict
 

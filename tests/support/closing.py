@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from ruvera.election.closing_record import ExcerptKind, KeyDirectoryRecord, RecordUpdate
+from ruvera.election.closing_record import KeyDirectoryRecord, RecordUpdate, SegmentKind
 
 
 @dataclass
@@ -13,15 +13,15 @@ class MemoryKeyDirectoryStore:
     record: KeyDirectoryRecord = KeyDirectoryRecord()  # noqa: RUF009
     # Delays the background writes, which are otherwise immediate.
     schedule_write: Callable[[Callable[[], None]], None] | None = None
-    excerpts: dict[ExcerptKind, bytes] = field(default_factory=dict)
+    segments: dict[SegmentKind, bytes] = field(default_factory=dict)
 
-    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
-        """A backup whose record predates an excerpt lacks that excerpt too."""
-        is_kept = self.record.voted_term if kind is ExcerptKind.OPENING else self.record.certificate
-        return self.excerpts.get(kind) if is_kept else None
+    def read_segment(self, kind: SegmentKind) -> bytes | None:
+        """A backup whose record predates a segment lacks that segment too."""
+        is_kept = self.record.voted_term if kind is SegmentKind.OPENING else self.record.certificate
+        return self.segments.get(kind) if is_kept else None
 
-    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
-        self.excerpts[kind] = data
+    def write_segment_later(self, kind: SegmentKind, data: bytes) -> None:
+        self.segments[kind] = data
 
     def read_record(self) -> KeyDirectoryRecord:
         return self.record

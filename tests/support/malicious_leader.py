@@ -113,7 +113,7 @@ class MaliciousLeader:
         if leader is None:
             return None
         branch = self._read_log(log.size)
-        return Proposer(leader._mandate.view, branch, branch.size, leader._certificate)
+        return Proposer(leader._first_round.view, branch, branch.size, leader._certificate)
 
     def hand_back(self) -> None:
         """Let the production replica campaign."""

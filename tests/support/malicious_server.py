@@ -231,7 +231,7 @@ class MaliciousServer:
     def _force_payload(self, payload: bytes) -> None:
         """As the leader, append `payload` even if it is inadmissible."""
         leader = self._context.replica._leader
-        if leader._queue.has_room(self.server_index, payload):
+        if leader._queue.has_capacity(self.server_index, payload):
             leader._queue.add_payload(self.server_index, payload)
             leader._schedule_round()
 

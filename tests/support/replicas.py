@@ -7,9 +7,9 @@ from itertools import count
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
-from ruvera.consensus.recovery import record_recovery_consent
 from ruvera.consensus.relay import RELAY_GROUP_SIZE
 from ruvera.consensus.replica import Replica, initialize_storage
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
 from ruvera.runtime import Runtime, Storage
@@ -84,10 +84,12 @@ class Server:
         self,
         payload: bytes,
         known_verdict: bytes | None = None,
-        is_vouched: bool = False,
+        is_prevalidated: bool = False,
         get_root=None,
     ) -> bytes:
-        assert self.is_admissible(payload) or not is_vouched or self.index in self.cluster.attacks
+        assert (
+            self.is_admissible(payload) or not is_prevalidated or self.index in self.cluster.attacks
+        )
         verdict = b"duplicate" if payload in self.accepted else b"accepted"
         assert known_verdict in (None, verdict)
         self.accepted.add(payload)

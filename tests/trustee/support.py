@@ -1,6 +1,6 @@
 """Ballots, snapshots and restarts of a simulated election."""
 
-from ruvera.consensus.recovery import record_recovery_consent
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.entries import encode_entry
 from tests.simulation.final_checks import wait_for_receipts
 from tests.support.ledgers import create_resumption

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorUpload
-from ruvera.consensus.mirror_offers import MAX_TOKEN_COUNT, MIRROR_WAIT_S
-from ruvera.consensus.offer_table import MAX_STALLED_POLLS
+from ruvera.consensus.startup.mirror_offers import MAX_TOKEN_COUNT, MIRROR_WAIT_S
+from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS
 from ruvera.consensus.store import LedgerStore
 from ruvera.errors import VerificationError
 from ruvera.runtime import Table

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from ruvera.consensus.mirror_offers import MIRROR_WAIT_S
+from ruvera.consensus.startup.mirror_offers import MIRROR_WAIT_S
 from ruvera.protocol.evidence import verify_evidence
 from ruvera.trustee.http_network import TRANSFER_TIMEOUT_S
 from tests.node.test_evidence_store import fetch_evidence

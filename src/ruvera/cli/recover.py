@@ -6,9 +6,9 @@ from pathlib import Path
 import click
 
 from ruvera.cli.server import data_option, election_option, keys_option
-from ruvera.consensus.excerpts import load_excerpt
-from ruvera.consensus.recovery import LogSummary, record_recovery_consent, verify_stored_log
-from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore
+from ruvera.consensus.startup.recovery import LogSummary, record_recovery_consent, verify_stored_log
+from ruvera.consensus.startup.segments import load_segment
+from ruvera.election.closing_record import FileKeyDirectoryStore, SegmentKind
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
@@ -112,8 +112,8 @@ def _report_missing_close(
         )
     if record.certificate is None or log.size >= record.certificate.size:
         return
-    excerpt = load_excerpt(store, manifest, ExcerptKind.CLOSE)
-    required_size = excerpt.first_index if excerpt else record.certificate.size
+    segment = load_segment(store, manifest, SegmentKind.CLOSE)
+    required_size = segment.first_index if segment else record.certificate.size
     if log.size >= required_size:
         click.echo("This log lacks the signed close, which the key directory will restore.")
     else:

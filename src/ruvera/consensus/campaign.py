@@ -20,11 +20,11 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
 
-class Mandate(NamedTuple):
+class FirstRound(NamedTuple):
     """A new leader's view, and the entries that follow its base."""
 
     view: View
-    first_payloads: tuple[bytes, ...]
+    payloads: tuple[bytes, ...]
 
 
 def compute_consent_digest(manifest: Manifest, term: int, base_size: int) -> bytes:
@@ -42,7 +42,7 @@ class Campaign:
     status: VoterStatus
     base: Lock
     replies: dict[int, VoteReply] = field(default_factory=dict)
-    # Started after deferring to other candidates, and so not given up for one again.
+    # Started after deferring to other candidates, and so not cancelled for one again.
     is_overdue: bool = False
 
     def get_voters(self) -> dict[int, VoterStatus]:
@@ -60,8 +60,8 @@ class Campaign:
                 verify_server_signature(manifest, sender, digest, reply.recovery_signature or b"")
         self.replies[sender] = reply
 
-    def build_mandate(self, context: ReplicaContext, kind: QuorumKind) -> Mandate:
-        """Return the mandate of the votes that count for `base`. They may be too few."""
+    def build_first_round(self, context: ReplicaContext, kind: QuorumKind) -> FirstRound:
+        """Return the first round with the votes that count for `base`. They may be too few."""
         base, term = self.base, self.status.term
         votes, consents, rejoins = [], [], []
         for server, reply in sorted(self.replies.items()):
@@ -80,4 +80,4 @@ class Campaign:
         recovered = [Recovered(term, base.size + 1, tuple(consents), nonce)] if is_recovery else []
         entries: list[Entry] = [TermStarted(term, context.server_index), *recovered, *rejoins]
         payloads = tuple(map(encode_entry, entries))
-        return Mandate(View(term, kind, base, tuple(votes)), payloads)
+        return FirstRound(View(term, kind, base, tuple(votes)), payloads)

@@ -54,7 +54,7 @@ class ReplicaContext:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        closing_store: KeyDirectoryStore,
+        key_directory: KeyDirectoryStore,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
@@ -78,14 +78,14 @@ class ReplicaContext:
             manifest,
             self.server_index,
             self.nonce,
-            term=max(metadata.term, closing_store.read_record().voted_term),
+            term=max(metadata.term, key_directory.read_record().voted_term),
             lock=self.log.lock,
             has_data=metadata.has_data,
             has_recovery_consent=metadata.has_recovery_consent,
             may_discard_commits=self.store.read_discard_consent(),
             is_initialized_late=self.provenance.is_initialized_late,
         )
-        self.closing_store = closing_store
+        self.key_directory = key_directory
         self._update_required_prefix()
         self.term = self.safety.term
         # False until the stored log is loaded.
@@ -176,7 +176,7 @@ class ReplicaContext:
                 if all(results) and self.term == term:
                     on_durable()
 
-        self.closing_store.update_record_later(lambda record: record.cast_vote(term), record_result)
+        self.key_directory.update_record_later(lambda record: record.cast_vote(term), record_result)
         self.store.call_when_durable(lambda: record_result(True))
 
     def accept_view(self, view: View) -> bool:
@@ -248,7 +248,7 @@ class ReplicaContext:
     def _detect_rollback(self) -> None:
         """Compare the replayed log with the commit in the key directory, and store the result."""
         record, old, had_data = (
-            self.closing_store.read_record(),
+            self.key_directory.read_record(),
             self.provenance,
             self.safety.has_data,
         )
@@ -274,7 +274,7 @@ class ReplicaContext:
 
     def _update_required_prefix(self) -> None:
         """Another process with the same key directory may have signed a close since the start."""
-        if (checkpoint := self.closing_store.read_record().certificate) is not None:
+        if (checkpoint := self.key_directory.read_record().certificate) is not None:
             self.safety.required_prefix = Prefix(checkpoint.size, checkpoint.root)
 
     def _become_ready(self) -> None:

@@ -98,7 +98,7 @@ class Follower:
         first_index: int,
         is_connected: bool,
         records: Sequence[LogRecord],
-        is_vouched: bool = False,
+        is_prevalidated: bool = False,
     ) -> bool:
         """Merge an authentic slice of the leader's log, and return whether that was possible.
 
@@ -120,7 +120,7 @@ class Follower:
                 context.suspect_leader("its log starts a later term than its own")
                 return False
             log.truncate(first_index + known_count)
-            log.append_records(records[known_count:], is_vouched)
+            log.append_records(records[known_count:], is_prevalidated)
             if log.incarnations.is_superseded(context.server_index, context.nonce):
                 raise SupersededError(context.manifest.servers[context.server_index].name)
         context.matched_size = max(context.matched_size, first_index + len(records))
@@ -130,10 +130,10 @@ class Follower:
         """Merge and answer each buffered round that connects to the log, and then commit."""
         context, log = self._context, self._context.log
         for key in sorted(self._buffer):
-            sender, append, is_vouched = self._buffer[key]
+            sender, append, is_prevalidated = self._buffer[key]
             records = [LogRecord(append.term, payload, NO_VERDICT) for payload in append.payloads]
             is_connected = log.has_prefix(append.previous_size, append.previous_root)
-            if not self.merge_records(append.previous_size, is_connected, records, is_vouched):
+            if not self.merge_records(append.previous_size, is_connected, records, is_prevalidated):
                 break
             del self._buffer[key]
             if append.certificate is not None:
@@ -184,14 +184,14 @@ class Follower:
     def _verify_content(self, append: Append, content_digest: bytes) -> bool:
         """Verify the certificate of `append`, and return whether endorsers have checked it all."""
         manifest, certificate = self._context.manifest, append.certificate
-        is_vouched = is_endorsed(manifest, append, content_digest)
+        is_prevalidated = is_endorsed(manifest, append, content_digest)
         if certificate is not None:
             if certificate.term != append.term:
                 raise VerificationError(f"its term is {certificate.term}, expected {append.term}")
-            if not is_vouched and certificate != self._verified_certificate:
+            if not is_prevalidated and certificate != self._verified_certificate:
                 verify_checkpoint(manifest, certificate)
             self._verified_certificate = certificate
-        return is_vouched
+        return is_prevalidated
 
     def _verify_server_list(self, servers: tuple[int, ...], known: tuple[int, ...]) -> None:
         all_servers = range(self._context.manifest.server_count)

@@ -14,7 +14,7 @@ from math import inf, nextafter
 from msgspec.structs import replace
 
 from ruvera.consensus.authentication import sign_append
-from ruvera.consensus.campaign import Mandate
+from ruvera.consensus.campaign import FirstRound
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import PREVIEW_SHARE, EndorsementCollector, uses_endorsers
 from ruvera.consensus.links import LinkMonitor
@@ -78,11 +78,13 @@ class _PendingRound:
 class Leader:
     """Exists from the election of this server until `stop`."""
 
-    def __init__(self, context: ReplicaContext, mandate: Mandate, relay_group_size: int) -> None:
+    def __init__(
+        self, context: ReplicaContext, first_round: FirstRound, relay_group_size: int
+    ) -> None:
         self.endorsements = EndorsementCollector(context)
         self._context = context
-        self._mandate = mandate
-        self._voter_nonces = {vote.server: vote.nonce for vote in mandate.view.votes}
+        self._first_round = first_round
+        self._voter_nonces = {vote.server: vote.nonce for vote in first_round.view.votes}
         self._fan_out = FanOut(context, relay_group_size)
         self.links = LinkMonitor(
             context.runtime, self._fan_out.list_relayed_servers(), context.clock.get_time_s()
@@ -106,11 +108,11 @@ class Leader:
 
     def start(self) -> None:
         """Append the term's first entries and send them, by default without the unproven relays."""
-        context, log, view = self._context, self._context.log, self._mandate.view
+        context, log, view = self._context, self._context.log, self._first_round.view
         unprepared_records = log.read_records(view.base.size, log.size)
         log.truncate(view.base.size)
         self._round_number = 1
-        append = self._build_append(self._mandate.first_payloads, self._round_number, view=view)
+        append = self._build_append(self._first_round.payloads, self._round_number, view=view)
         if context.is_ready or context.last_append_s == -inf:
             context.runtime.broadcast(context.peers, append)
         else:  # An earlier cold start failed, perhaps since this large round saturated an uplink.
@@ -156,7 +158,7 @@ class Leader:
 
     def send_view(self, receiver: int) -> None:
         """Send `receiver` a heartbeat with the votes that elected this leader."""
-        self._context.runtime.send(receiver, self._build_heartbeat(self._mandate.view))
+        self._context.runtime.send(receiver, self._build_heartbeat(self._first_round.view))
 
     def handle_tick(self) -> None:
         """Update the live servers, and send the heartbeats that are due."""
@@ -193,7 +195,9 @@ class Leader:
 
     def enqueue_payload(self, sender: int, payload: bytes) -> None:
         """Queue `payload`, unless it is a retry or inadmissible, or the queue is full."""
-        if self._queue.has_room(sender, payload) and self._context.machine.is_admissible(payload):
+        if self._queue.has_capacity(sender, payload) and self._context.machine.is_admissible(
+            payload
+        ):
             self._queue.add_payload(sender, payload)
             self._schedule_round()
 
@@ -265,7 +269,7 @@ class Leader:
         if pending.has_entries:  # Another round may take no fsync.
             self._detector.record_certified_batch(self._round_duration_s)
         self._certificate_deadline_s = now_s + CERTIFICATE_TIMEOUT_S if self._rounds else inf
-        first_index = max(log.committed_size, self._mandate.view.base.size)
+        first_index = max(log.committed_size, self._first_round.view.base.size)
         records = log.read_records(first_index, certificate.size)
         self._queue.release_payloads(record.payload for record in records)
         context.adopt_certificate(certificate)
@@ -277,13 +281,15 @@ class Leader:
 
     def _compute_due_time_s(self) -> float:
         """Return when the next round starts, which may be in the past or never."""
-        has_news = self._certificate is not self._announced_certificate
-        if self._is_round_starting or not (has_news or self._queue.has_batch):
+        has_new_certificate = self._certificate is not self._announced_certificate
+        if self._is_round_starting or not (has_new_certificate or self._queue.has_batch):
             return inf
         due_s = self._last_round_s + CERTIFICATE_WAIT_S if self._rounds else -inf
         # A certificate waits for the next batch only if its own round would delay that batch.
         batch_delay_s = self._next_batch_s - self._context.clock.get_time_s()
-        if self._queue.has_batch and (not has_news or batch_delay_s < self._round_duration_s):
+        if self._queue.has_batch and (
+            not has_new_certificate or batch_delay_s < self._round_duration_s
+        ):
             return max(due_s, self._next_batch_s)
         return due_s
 
@@ -353,11 +359,11 @@ class Leader:
         context, log = self._context, self._context.log
         context.record_leader_contact()
         records = [LogRecord(append.term, payload, NO_VERDICT) for payload in append.payloads]
-        log.append_records(records, is_vouched=True)
+        log.append_records(records, is_prevalidated=True)
         context.matched_size = log.size
         if append.round_number:
             prefix = Prefix(log.size, log.get_root(log.size))
-            statement = build_statement(self._mandate.view, prefix, append.certificate, log)
+            statement = build_statement(self._first_round.view, prefix, append.certificate, log)
             digest = compute_checkpoint_digest(context.manifest.digest, statement)
             self._rounds[append.round_number] = _PendingRound(
                 statement, digest, append.sent_at_s, has_entries=bool(records)

@@ -57,13 +57,13 @@ class StateMachine(Protocol):
         self,
         payload: bytes,
         known_verdict: bytes | None = None,
-        is_vouched: bool = False,
+        is_prevalidated: bool = False,
         get_root: Callable[[int], bytes] | None = None,
     ) -> bytes:
         """Apply `payload` speculatively and return its verdict, computing it unless known.
 
-        If `is_vouched`, an honest server has found `payload` admissible. `get_root(size)` returns
-        the Merkle root of any number of the earlier entries.
+        If `is_prevalidated`, an honest server has found `payload` admissible. `get_root(size)`
+        returns the Merkle root of any number of the earlier entries.
         """
 
     def truncate(self, size: int) -> None:
@@ -207,7 +207,7 @@ class Log:
             self._machine.commit(min(self._replayed_size, self.committed_size))
         return self._replayed_size == self.size
 
-    def append_records(self, records: Sequence[LogRecord], is_vouched: bool = False) -> None:
+    def append_records(self, records: Sequence[LogRecord], is_prevalidated: bool = False) -> None:
         """Add `records` at the end, judging those with NO_VERDICT.
 
         Their terms follow from the TermStarted entries, since no root covers `LogRecord.term`.
@@ -228,7 +228,7 @@ class Log:
             if (started_term := read_started_term(record.payload)) > term:
                 term = started_term
             known_verdict = record.verdict or None
-            verdict = self._machine.append(record.payload, known_verdict, is_vouched, get_root)
+            verdict = self._machine.append(record.payload, known_verdict, is_prevalidated, get_root)
             judged_records.append(LogRecord(term, record.payload, known_verdict or verdict))
         index_judged_records()
         self._cache.extend(judged_records)

@@ -82,7 +82,7 @@ class VoterStatus(Record, frozen=True):
     has_old_data: bool = False
     is_initialized_late: bool = False
     # Its log has the close that it signed, a mirror has restored its recorded commit, or its
-    # operator has given up all unavailable commits.
+    # operator consents to discard unavailable commits.
     may_recover_without_data: bool = False
 
     @property

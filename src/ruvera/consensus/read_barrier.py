@@ -46,7 +46,7 @@ class _Barrier:
     replies: dict[int, BarrierReply] = field(default_factory=dict)
 
 
-def count_branch_witnesses(manifest: Manifest) -> int:
+def count_required_confirmations(manifest: Manifest) -> int:
     """Return how many running members leave too few other servers for a recovery.
 
     A server consents to a recovery only in a new process, unless it is malicious.
@@ -106,7 +106,7 @@ class ReadBarrier:
         if barrier is not None:
             barrier.replies[sender] = reply
             manifest = self._context.manifest
-            if len(barrier.replies) in (manifest.quorum, count_branch_witnesses(manifest)):
+            if len(barrier.replies) in (manifest.quorum, count_required_confirmations(manifest)):
                 self.handle_tick()
 
     def handle_tick(self) -> None:
@@ -126,7 +126,7 @@ class ReadBarrier:
             log.get_nonce(server, log.committed_size) == reply.nonce
             for server, reply in barrier.replies.items()
         )
-        return reply_count >= count_branch_witnesses(self._context.manifest)
+        return reply_count >= count_required_confirmations(self._context.manifest)
 
     def _has_passed(self, barrier: _Barrier) -> bool:
         log = self._context.log

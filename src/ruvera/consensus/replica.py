@@ -4,7 +4,7 @@ import logging
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from ruvera.consensus.campaign import Mandate
+from ruvera.consensus.campaign import FirstRound
 from ruvera.consensus.catch_up import CatchUp
 from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
@@ -12,13 +12,11 @@ from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.duplicates import handle_superseded, report_successor
 from ruvera.consensus.endorsement import Endorser
 from ruvera.consensus.errors import FORK_REMEDY
-from ruvera.consensus.excerpts import build_excerpt, load_excerpt
 from ruvera.consensus.follower import Follower
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
 from ruvera.consensus.links import LinkProbe, LinkReply
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
-from ruvera.consensus.lock_offers import OfferSender
 from ruvera.consensus.log import CHECKPOINT_INTERVAL_ENTRIES, StateMachine
 from ruvera.consensus.messages import (
     AcknowledgementBatch,
@@ -46,7 +44,6 @@ from ruvera.consensus.messages import (
     VoteRequest,
     WritePending,
 )
-from ruvera.consensus.mirror_transfer import MirrorTransfer
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
 from ruvera.consensus.quorum import (
     count_required_servers,
@@ -55,13 +52,16 @@ from ruvera.consensus.quorum import (
 )
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarrier
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
-from ruvera.consensus.rollback import CommitRecorder
+from ruvera.consensus.startup.lock_offers import OfferSender
+from ruvera.consensus.startup.mirror_transfer import MirrorTransfer
+from ruvera.consensus.startup.rollback import CommitRecorder
+from ruvera.consensus.startup.segments import build_segment, load_segment
 from ruvera.consensus.store import initialize_storage
 from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
-from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
+from ruvera.election.closing_record import KeyDirectoryStore, SegmentKind
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import MessageT, Runtime, Storage, call_periodically
 from ruvera.serialization import encode
@@ -79,7 +79,7 @@ class Replica:
     """Replicates the log, and applies it to `machine`. See docs/ledger.md.
 
     `machine.commit(size)` is called only once `checkpoint` covers `size`, so its listeners may
-    call `prove_entry`, `read_entries` and `submit`. `closing_store` keeps the last vote's term and
+    call `prove_entry`, `read_entries` and `submit`. `key_directory` keeps the last vote's term and
     the signed close, even if `storage` is lost.
     """
 
@@ -90,11 +90,11 @@ class Replica:
         manifest: Manifest,
         signing_key: SigningKey,
         machine: StateMachine,
-        closing_store: KeyDirectoryStore,
+        key_directory: KeyDirectoryStore,
         relay_group_size: int = RELAY_GROUP_SIZE,
     ) -> None:
         self._context = context = ReplicaContext(
-            runtime, storage, manifest, signing_key, machine, closing_store
+            runtime, storage, manifest, signing_key, machine, key_directory
         )
         self._relay_group_size = relay_group_size
         self._leader: Leader | None = None
@@ -302,21 +302,21 @@ class Replica:
         """Return the committed entry at `index` with its proof under `checkpoint`."""
         return self._context.log.prove_entry(index)
 
-    def save_excerpt(self, kind: ExcerptKind, required_size: int) -> None:
+    def save_segment(self, kind: SegmentKind, required_size: int) -> None:
         """Keep the last commits in the key directory, for logs of under `required_size` entries."""
         context, log = self._context, self._context.log
         self._commit_recorder.load_close()
-        stored = load_excerpt(context.closing_store, context.manifest, kind)
+        stored = load_segment(context.key_directory, context.manifest, kind)
         is_stored = stored and log.has_prefix(stored.checkpoint.size, stored.checkpoint.root)
-        # In a long ledger, only an early checkpoint lets the excerpt reach back to the opening.
+        # In a long ledger, only an early checkpoint lets the segment reach back to the opening.
         checkpoint = (
             log.find_checkpoint(required_size, required_size + 2 * CHECKPOINT_INTERVAL_ENTRIES)
             or log.checkpoint
         )
         if checkpoint is not None and not is_stored:
-            excerpt = build_excerpt(log, checkpoint, required_size)
-            if excerpt.first_index < required_size:
-                context.closing_store.write_excerpt_later(kind, encode(excerpt))
+            segment = build_segment(log, checkpoint, required_size)
+            if segment.first_index < required_size:
+                context.key_directory.write_segment_later(kind, encode(segment))
 
     def describe_blocker(self) -> str | None:
         """Say why this replica is not live and what the operator must do, or return None."""
@@ -395,9 +395,9 @@ class Replica:
         else:
             self._step_down()
 
-    def _become_leader(self, mandate: Mandate) -> None:
-        logger.info("elected leader of term %d (%s)", self.term, mandate.view.kind.name)
-        self._leader = Leader(self._context, mandate, self._relay_group_size)
+    def _become_leader(self, first_round: FirstRound) -> None:
+        logger.info("elected leader of term %d (%s)", self.term, first_round.view.kind.name)
+        self._leader = Leader(self._context, first_round, self._relay_group_size)
         self._leader.start()
 
     def _step_down(self) -> None:

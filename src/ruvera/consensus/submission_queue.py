@@ -26,7 +26,7 @@ class SubmissionQueue:
         """Whether `take_batch` would return a payload."""
         return bool(self._queue or self._rejoin_payloads)
 
-    def has_room(self, sender: int, payload: bytes) -> bool:
+    def has_capacity(self, sender: int, payload: bytes) -> bool:
         """Return whether `payload` is within the limits, and no retry of an uncommitted one."""
         entry_count = max(len(self._senders), self._share_count * self._entry_counts[sender])
         byte_count = max(self._total_bytes, self._share_count * self._byte_counts[sender])

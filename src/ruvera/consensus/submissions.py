@@ -91,8 +91,8 @@ class Submissions:
             self._abandon_watches()
 
     def _can_defer(self, payload: bytes) -> bool:
-        has_room = len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
-        return has_room and len(payload) <= compute_max_subtotal_bytes(self._context.manifest)
+        has_capacity = len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
+        return has_capacity and len(payload) <= compute_max_subtotal_bytes(self._context.manifest)
 
     def _send_through_relay(self, payload: bytes) -> None:
         log = self._context.log

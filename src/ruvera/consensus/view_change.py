@@ -5,9 +5,8 @@ from math import inf, log2
 
 from msgspec.structs import replace
 
-from ruvera.consensus.campaign import Campaign, Mandate
+from ruvera.consensus.campaign import Campaign, FirstRound
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import (
     PreVoteRequest,
     TermEcho,
@@ -17,6 +16,7 @@ from ruvera.consensus.messages import (
 )
 from ruvera.consensus.quorum import can_win
 from ruvera.consensus.safety import is_valid_view
+from ruvera.consensus.startup.lock_transfer import LockTransfer
 from ruvera.consensus.succession import list_successors
 from ruvera.consensus.terms import ReportedTerms
 from ruvera.consensus.vote_policy import ELECTION_TIMEOUT_S, VotePolicy
@@ -46,7 +46,7 @@ HIGHER_LOCK_WAIT_S = 60.0
 class ViewChange:
     """Decides when this server campaigns. `on_elected` is called when it wins the current term."""
 
-    def __init__(self, context: ReplicaContext, on_elected: Callable[[Mandate], None]) -> None:
+    def __init__(self, context: ReplicaContext, on_elected: Callable[[FirstRound], None]) -> None:
         # The latest replies to pre-votes, by server, until a leader has a checkpoint.
         self.last_voters: dict[int, VoterStatus] = {}
         self._context = context
@@ -294,18 +294,18 @@ class ViewChange:
 
     def _try_view(self, campaign: Campaign, kind: QuorumKind, is_complete: bool) -> None:
         context = self._context
-        mandate = campaign.build_mandate(context, kind)
-        if not is_valid_view(context.manifest, mandate.view):
+        first_round = campaign.build_first_round(context, kind)
+        if not is_valid_view(context.manifest, first_round.view):
             return
         if kind is not QuorumKind.MEMBERS and not is_complete:
             deadline_s = context.clock.get_time_s() + SPARE_VOTE_WAIT_S
             campaign.deadline_s = min(campaign.deadline_s, deadline_s)
-        elif context.accept_view(mandate.view):
+        elif context.accept_view(first_round.view):
             self.cancel_campaign()
             # A slow disk is live again only once it acknowledges, which it may never do in time.
             slow_servers = {i for i, voter in self.last_voters.items() if voter.has_slow_disk}
             context.live_servers = tuple(i for i in context.live_servers if i not in slow_servers)
-            self._on_elected(mandate)
+            self._on_elected(first_round)
 
     def _create_campaign(self, kind: QuorumKind | None, timeout_s: float) -> Campaign:
         context, status = self._context, self._policy.build_status()

@@ -4,9 +4,9 @@ from math import inf
 
 from ruvera.consensus.campaign import compute_consent_digest
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.messages import Vote, VoteReply, VoteRequest, VoterStatus
 from ruvera.consensus.quorum import COLD_START_DELAY_S, is_intact
+from ruvera.consensus.startup.lock_transfer import LockTransfer
 from ruvera.consensus.terms import ReportedTerms
 from ruvera.election.checkpoint import QuorumKind
 

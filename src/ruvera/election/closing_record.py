@@ -30,7 +30,7 @@ DAMAGED_RECORD_REMEDY = (
     "what this server has signed"
 )
 _FILE_PREFIX = "election-"
-_MAX_EXCERPT_FILE_BYTES = 8 * 2**20
+_MAX_SEGMENT_FILE_BYTES = 8 * 2**20
 
 
 class KeyDirectoryRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -79,7 +79,7 @@ class KeyDirectoryRecord(msgspec.Struct, frozen=True, forbid_unknown_fields=True
 RecordUpdate = Callable[[KeyDirectoryRecord], KeyDirectoryRecord | None]
 
 
-class ExcerptKind(StrEnum):
+class SegmentKind(StrEnum):
     """The parts of the ledger that a key directory keeps. The values name their files."""
 
     OPENING = "opening"
@@ -87,18 +87,18 @@ class ExcerptKind(StrEnum):
     RESULT = "result"  # The commits after the close.
 
 
-class ExcerptSource(Protocol):
-    """The stored ledger excerpts of one server and one election."""
+class SegmentSource(Protocol):
+    """The stored ledger segments of one server and one election."""
 
-    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
-        """Return the excerpt of `kind`, or None."""
+    def read_segment(self, kind: SegmentKind) -> bytes | None:
+        """Return the segment of `kind`, or None."""
 
 
-class KeyDirectoryStore(ExcerptSource, Protocol):
+class KeyDirectoryStore(SegmentSource, Protocol):
     """The durable KeyDirectoryRecord of one server and one election."""
 
-    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
-        """Replace the excerpt of `kind`, without blocking the caller. A failure is only logged."""
+    def write_segment_later(self, kind: SegmentKind, data: bytes) -> None:
+        """Replace the segment of `kind`, without blocking the caller. A failure is only logged."""
 
     def read_record(self) -> KeyDirectoryRecord:
         """Return the stored record."""
@@ -153,17 +153,17 @@ class FileKeyDirectoryStore:
                 replace_file(self._path, encode_json_document(record))
         return results
 
-    def read_excerpt(self, kind: ExcerptKind) -> bytes | None:
-        """Implement ExcerptSource."""
+    def read_segment(self, kind: SegmentKind) -> bytes | None:
+        """Implement SegmentSource."""
         path = self._path.with_suffix(f".{kind}")
         return (
-            read_bounded_file(path, "ledger excerpt", _MAX_EXCERPT_FILE_BYTES)
+            read_bounded_file(path, "ledger segment", _MAX_SEGMENT_FILE_BYTES)
             if path.exists()
             else None
         )
 
-    def write_excerpt(self, kind: ExcerptKind, data: bytes) -> None:
-        """Durably replace the excerpt of `kind`."""
+    def write_segment(self, kind: SegmentKind, data: bytes) -> None:
+        """Durably replace the segment of `kind`."""
         with self._lock_for_writing():
             replace_file(self._path.with_suffix(f".{kind}"), data)
 

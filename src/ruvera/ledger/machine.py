@@ -70,7 +70,7 @@ class ElectionMachine:
         self._commit_listeners.append(listener)
 
     def is_admissible(self, payload: bytes) -> bool:
-        """Return whether `payload` decodes, and passes the checks that `is_vouched` skips."""
+        """Return whether `payload` decodes, and passes the checks that `is_prevalidated` skips."""
         entry = try_decode_entry(payload)
         if entry is None:
             return False
@@ -84,14 +84,14 @@ class ElectionMachine:
         self,
         payload: bytes,
         known_verdict: bytes | None = None,
-        is_vouched: bool = False,
+        is_prevalidated: bool = False,
         get_root: RootSource | None = None,
     ) -> bytes:
         """Append `payload`, which may be arbitrary bytes, and return its encoded verdict.
 
         `known_verdict` skips the rules. Pass only a verdict that this server computed after the
-        same prefix, or one that a certificate of that prefix covers. `is_vouched` states that an
-        honest server found `payload` admissible, and never changes the verdict. The rules of a
+        same prefix, or one that a certificate of that prefix covers. `is_prevalidated` states that
+        an honest server found `payload` admissible, and never changes the verdict. The rules of a
         RollbackReported need `get_root`, which covers all earlier entries.
         """
         if known_verdict is not None and self._speculative is None:
@@ -100,7 +100,7 @@ class ElectionMachine:
         state = self._get_speculative_state()
         entry = try_decode_entry(payload)
         if known_verdict is None:
-            verdict = judge_entry(state, entry, is_vouched, get_root)
+            verdict = judge_entry(state, entry, is_prevalidated, get_root)
         else:
             verdict = _decode_known_verdict(known_verdict)
         state.apply_entry(entry, verdict)

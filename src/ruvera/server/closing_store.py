@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from ruvera.election.closing_record import ExcerptKind, FileKeyDirectoryStore, RecordUpdate
+from ruvera.election.closing_record import FileKeyDirectoryStore, RecordUpdate, SegmentKind
 from ruvera.errors import InputError
 from ruvera.server.fatal import call_or_abort
 
@@ -29,17 +29,17 @@ class BackgroundKeyDirectoryStore(FileKeyDirectoryStore):
         if not self._is_writing:
             self._start_write()
 
-    def write_excerpt_later(self, kind: ExcerptKind, data: bytes) -> None:
+    def write_segment_later(self, kind: SegmentKind, data: bytes) -> None:
         """Implement KeyDirectoryStore."""
 
-        def write_excerpt() -> None:
+        def write_segment() -> None:
             try:
-                self.write_excerpt(kind, data)
+                self.write_segment(kind, data)
             except InputError as error:
                 logger.error("the key directory has no copy of the ledger's %s: %s", kind, error)
 
         if not self._is_closed:
-            self._executor.submit(call_or_abort, write_excerpt)
+            self._executor.submit(call_or_abort, write_segment)
 
     def close(self) -> None:
         """Wait for the running write. Later updates are dropped and never reported."""

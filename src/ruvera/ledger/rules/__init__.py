@@ -27,12 +27,12 @@ _Rules = dict[type[Entry], tuple[Collection[Phase], Callable[[ElectionState, Any
 def judge_entry(
     state: ElectionState,
     entry: Entry | None,
-    is_vouched: bool = False,
+    is_prevalidated: bool = False,
     get_root: RootSource | None = None,
 ) -> Verdict:
     """Return the verdict on `entry` as the next entry of `state`; None is a malformed payload.
 
-    `is_vouched` skips `verify_admissibility`, which the entry must then be known to pass. Only
+    `is_prevalidated` skips `verify_admissibility`, which the entry must then be known to pass. Only
     a RollbackReported needs `get_root`.
     """
     if entry is None:
@@ -47,7 +47,7 @@ def judge_entry(
         phases, judge = _RULES[type(entry)]
         if state.phase not in phases or _is_unsupported(state, entry):
             return Verdict(Rejection.WRONG_PHASE)
-        if not is_vouched:
+        if not is_prevalidated:
             verify_admissibility(state.manifest, entry)
         return judge(state, entry)
     except VerificationError:

@@ -5,7 +5,7 @@ from functools import partial
 from math import ceil
 
 from ruvera.election.checkpoint import is_valid_checkpoint
-from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
+from ruvera.election.closing_record import KeyDirectoryStore, SegmentKind
 from ruvera.election.entries import (
     ElectionClosed,
     Entry,
@@ -123,7 +123,7 @@ class Closing:
     def _finish_write(self, committed_size: int, is_stored: bool) -> None:
         self._is_root_allowed = is_stored
         if is_stored:
-            self._context.replica.save_excerpt(ExcerptKind.CLOSE, committed_size)
+            self._context.replica.save_segment(SegmentKind.CLOSE, committed_size)
             self._handle_commit()
 
     def _handle_grace_tick(self, _index: int, _entry: Entry, verdict: Verdict) -> None:

@@ -1,7 +1,7 @@
 """The services that take an election from key generation to the result."""
 
 from ruvera.api.responses import ROLLBACK_MESSAGE
-from ruvera.election.closing_record import ExcerptKind, KeyDirectoryStore
+from ruvera.election.closing_record import KeyDirectoryStore, SegmentKind
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.aborts import AbortConsent
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -51,7 +51,7 @@ class Lifecycle:
         replica, opened_index = self._context.replica, self._context.state.opened_index
         if replica.is_ready and opened_index is not None:
             self._is_opening_saved = True
-            replica.save_excerpt(ExcerptKind.OPENING, opened_index + 1)
+            replica.save_segment(SegmentKind.OPENING, opened_index + 1)
 
     def describe_blocker(self) -> str | None:
         """Return what keeps the election from its next phase, or None."""

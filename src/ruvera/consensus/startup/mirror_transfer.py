@@ -4,7 +4,6 @@ import logging
 
 from ruvera.consensus.branches import CommitVerifier
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.lock_transfer import LockTransfer
 from ruvera.consensus.mirror_slices import (
     LedgerSlice,
     build_slice,
@@ -12,6 +11,7 @@ from ruvera.consensus.mirror_slices import (
     verify_ledger_slice,
 )
 from ruvera.consensus.safety import Prefix
+from ruvera.consensus.startup.lock_transfer import LockTransfer
 from ruvera.crypto.merkle import EMPTY_ROOT
 
 logger = logging.getLogger(__name__)

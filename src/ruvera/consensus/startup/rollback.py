@@ -4,9 +4,9 @@ from math import inf
 
 from ruvera.consensus.branches import CommitVerifier, prove_commit
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.excerpts import build_excerpt
 from ruvera.consensus.messages import ProvedCommit
-from ruvera.election.closing_record import DAMAGED_RECORD_REMEDY, ExcerptKind
+from ruvera.consensus.startup.segments import build_segment
+from ruvera.election.closing_record import DAMAGED_RECORD_REMEDY, SegmentKind
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Decoder, encode
 
@@ -16,7 +16,7 @@ RECORD_INTERVAL_S = 1.0
 
 def read_recorded_commit(context: ReplicaContext) -> ProvedCommit | None:
     """Return the commit in the key directory, if any."""
-    data = context.closing_store.read_record().commit_proof
+    data = context.key_directory.read_record().commit_proof
     if not data:
         return None
     try:
@@ -41,7 +41,7 @@ class CommitRecorder:
 
     def load_close(self) -> None:
         """If this server has signed a close, keep each later commit, so no recovery drops it."""
-        self._close = self._context.closing_store.read_record().certificate
+        self._close = self._context.key_directory.read_record().certificate
 
     def handle_tick(self) -> None:
         """Record the latest commit, once the data directory durably holds its entries."""
@@ -56,14 +56,14 @@ class CommitRecorder:
         self._recorded_size, self._next_write_s = checkpoint.size, inf
         proof = encode(prove_commit(context.log, context.server_index))
         if self._close is not None and checkpoint.size > self._close.size:
-            excerpt = build_excerpt(context.log, checkpoint, checkpoint.size, self._close.size)
-            context.closing_store.write_excerpt_later(ExcerptKind.RESULT, encode(excerpt))
+            segment = build_segment(context.log, checkpoint, checkpoint.size, self._close.size)
+            context.key_directory.write_segment_later(SegmentKind.RESULT, encode(segment))
 
         def finish_write(_is_stored: bool) -> None:
             self._next_write_s = now_s + RECORD_INTERVAL_S
 
         context.store.call_after_next_flush(
-            lambda: context.closing_store.update_record_later(
+            lambda: context.key_directory.update_record_later(
                 lambda record: record.record_commit(checkpoint, proof), finish_write
             )
         )

@@ -17,8 +17,6 @@ from msgspec.structs import replace
 from ruvera.consensus.catch_up import SliceSize, is_full_slice, list_trusted_records, verify_slice
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.errors import SupersededError
-from ruvera.consensus.excerpts import Excerpt, load_excerpt
-from ruvera.consensus.lock_offers import build_lock_request
 from ruvera.consensus.messages import (
     CommitProofRequest,
     FetchProbe,
@@ -29,13 +27,15 @@ from ruvera.consensus.messages import (
     LogRecord,
     OfferSent,
 )
-from ruvera.consensus.mirror_offers import MirrorOffers
-from ruvera.consensus.offer_table import Branch, OfferTable, Target
-from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.consensus.safety import Prefix
+from ruvera.consensus.startup.lock_offers import build_lock_request
+from ruvera.consensus.startup.mirror_offers import MirrorOffers
+from ruvera.consensus.startup.offer_table import Branch, OfferTable, Target
+from ruvera.consensus.startup.rollback import read_recorded_commit
+from ruvera.consensus.startup.segments import LedgerSegment, load_segment
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, verify_checkpoint
-from ruvera.election.closing_record import ExcerptKind
+from ruvera.election.closing_record import SegmentKind
 from ruvera.errors import VerificationError
 
 logger = logging.getLogger(__name__)
@@ -79,7 +79,7 @@ class LockTransfer:
         self._context = context
         self._on_log_changed = on_log_changed
         self._has_latest_branch = False
-        self._excerpts: list[Excerpt] = []
+        self._segments: list[LedgerSegment] = []
         self._requests: dict[int, _Request] = {}
         self._reply_durations_s: dict[int, float] = {}
         self._slice_sizes: defaultdict[int, SliceSize] = defaultdict(SliceSize)
@@ -146,9 +146,9 @@ class LockTransfer:
         """Resume the wait for the entries that an earlier process lacked."""
         context = self._context
         self._next_poll_s = context.clock.get_time_s() + POLL_INTERVAL_S
-        for kind in ExcerptKind if context.safety.has_recovery_consent else ():
-            if excerpt := load_excerpt(context.closing_store, context.manifest, kind):
-                self._excerpts.append(excerpt)
+        for kind in SegmentKind if context.safety.has_recovery_consent else ():
+            if segment := load_segment(context.key_directory, context.manifest, kind):
+                self._segments.append(segment)
         commit, log = read_recorded_commit(context), context.log
         # A backup may hold the entries of a commit, and predate its certificate.
         if (
@@ -274,7 +274,7 @@ class LockTransfer:
         """Adopt the targets that this log holds, and request the next, preferably from `source`."""
         context, log, offers = self._context, self._context.log, self.offers
         if offers.is_target_lost and self.may_change_log():
-            self._restore_excerpts()
+            self._restore_segments()
         previous_target = None
         while (target := offers.target) and target != previous_target and self.may_change_log():
             previous_target, lock = target, target.lock
@@ -292,16 +292,16 @@ class LockTransfer:
             self.adopt_certificate(lock.certificate)
             offers.select_target()
         if offers.target is None and self.may_change_log():
-            self._restore_excerpts()
+            self._restore_segments()
 
-    def _restore_excerpts(self) -> None:
+    def _restore_segments(self) -> None:
         """Append the opening and the close from the key directory, since no peer offers them."""
         log = self._context.log
-        for excerpt in self._excerpts if self._context.safety.has_recovery_consent else ():
-            if log.committed_size < excerpt.required_size and excerpt.extends_log(log):
-                logger.info("restoring %d entries with the key directory", excerpt.checkpoint.size)
-                self.replace_records(excerpt.first_index, excerpt.records)
-                self.adopt_certificate(excerpt.checkpoint)
+        for segment in self._segments if self._context.safety.has_recovery_consent else ():
+            if log.committed_size < segment.required_size and segment.extends_log(log):
+                logger.info("restoring %d entries with the key directory", segment.checkpoint.size)
+                self.replace_records(segment.first_index, segment.records)
+                self.adopt_certificate(segment.checkpoint)
                 self.offers.select_target()
 
     def replace_records(self, first_index: int, records: Sequence[LogRecord]) -> None:

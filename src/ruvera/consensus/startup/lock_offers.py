@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedCommit
-from ruvera.consensus.rollback import read_recorded_commit
+from ruvera.consensus.startup.rollback import read_recorded_commit
 from ruvera.crypto.hashing import hash_fields
 from ruvera.serialization import encode
 
@@ -22,7 +22,7 @@ class OfferSender:
         """Send an offer if `sender` may lack a part of it, or has an outdated one."""
         context, own = self._context, build_lock_request(self._context)
         lost_commit = None if context.safety.has_data else self._recorded_commit
-        has_news = (
+        may_have_more = (
             not context.is_running
             or lost_commit is not None
             or context.missing_commit is not None
@@ -30,7 +30,7 @@ class OfferSender:
             or own.committed_size > request.committed_size
             or own.recovery_count > request.recovery_count
         )
-        if not (has_news or request.offer_digest or request.requires_offer):
+        if not (may_have_more or request.offer_digest or request.requires_offer):
             return
         offer = _build_offer(context) if context.is_running else _build_stored_offer(context)
         offer = replace(offer, lost_commit=lost_commit)

@@ -12,10 +12,10 @@ from ruvera.consensus.branches import (
     select_latest_commit,
 )
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.lock_offers import hash_offer
 from ruvera.consensus.messages import Lock, LockOffer, ProvedCommit
-from ruvera.consensus.rollback import read_recorded_commit
 from ruvera.consensus.safety import list_locks
+from ruvera.consensus.startup.lock_offers import hash_offer
+from ruvera.consensus.startup.rollback import read_recorded_commit
 from ruvera.errors import VerificationError
 
 # After this many polls without a verified slice, a transfer has stalled.
@@ -228,13 +228,13 @@ class OfferTable:
             or not self.list_unanswered_peers()
         )
 
-        def is_given_up(part: _Part, lock: Lock) -> bool:
+        def is_discarded(part: _Part, lock: Lock) -> bool:
             """This log may hold a lost commit without its certificate."""
             is_lost = part is _Part.LOST_COMMIT and not log.has_prefix(lock.size, lock.root)
             return is_lost and is_search_over
 
         items = self._targets.items()
-        return {k: t for k, t in items if not is_given_up(k[1], t.lock) and is_missing(t)}
+        return {k: t for k, t in items if not is_discarded(k[1], t.lock) and is_missing(t)}
 
     def _has_expired(self, key: tuple[int, _Part]) -> bool:
         target = self._targets[key]

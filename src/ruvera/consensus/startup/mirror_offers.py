@@ -10,7 +10,7 @@ from ruvera.consensus.branches import is_superseded, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import ProvedCommit
 from ruvera.consensus.mirror_slices import get_history
-from ruvera.consensus.offer_table import MAX_STALLED_POLLS, OfferTable
+from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS, OfferTable
 
 MIRROR_WAIT_S = 15.0
 # A mirror repeats a request to an unreachable server within 5 s.
@@ -59,7 +59,7 @@ class MirrorOffers:
         """Whether a mirror has shown a commit, and the log has the key directory's commit too."""
         if not self._commits:
             return False
-        record = self._context.closing_store.read_record()
+        record = self._context.key_directory.read_record()
         size, root = record.committed_size, record.committed_root
         return size > 0 and self._context.log.has_prefix(size, root)
 

@@ -11,18 +11,18 @@ from ruvera.consensus.log import Log
 from ruvera.consensus.messages import LogRecord
 from ruvera.crypto.merkle import verify_multiproof
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
-from ruvera.election.closing_record import ExcerptKind, ExcerptSource
+from ruvera.election.closing_record import SegmentKind, SegmentSource
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Decoder, Index, Record
 
 logger = logging.getLogger(__name__)
 
-MAX_EXCERPT_ENTRIES = 4096
-MAX_EXCERPT_BYTES = 4 * 1024 * 1024
+MAX_SEGMENT_ENTRIES = 4096
+MAX_SEGMENT_BYTES = 4 * 1024 * 1024
 
 
-class Excerpt(Record, frozen=True):
+class LedgerSegment(Record, frozen=True):
     """The last `records` under `checkpoint`. A log of `required_size` commits does not need it."""
 
     required_size: Index
@@ -50,28 +50,30 @@ class Excerpt(Record, frozen=True):
         )
 
 
-def build_excerpt(
+def build_segment(
     log: Log, checkpoint: Checkpoint, required_size: int, min_index: int = 0
-) -> Excerpt:
+) -> LedgerSegment:
     """Return the last entries under `checkpoint` from `min_index` on, within the limits."""
     size = checkpoint.size
-    records = log.read_records(max(size - MAX_EXCERPT_ENTRIES, min_index), size)
+    records = log.read_records(max(size - MAX_SEGMENT_ENTRIES, min_index), size)
     byte_counts = accumulate(len(item.payload) + len(item.verdict) for item in reversed(records))
-    record_count = sum(byte_count <= MAX_EXCERPT_BYTES for byte_count in byte_counts)
+    record_count = sum(byte_count <= MAX_SEGMENT_BYTES for byte_count in byte_counts)
     proof = log.tree.prove_slice(size - record_count, size, size)
-    return Excerpt(required_size, checkpoint, tuple(records[-record_count:]), proof)
+    return LedgerSegment(required_size, checkpoint, tuple(records[-record_count:]), proof)
 
 
-def load_excerpt(source: ExcerptSource, manifest: Manifest, kind: ExcerptKind) -> Excerpt | None:
-    """Return the verified excerpt of `kind`, or None if it is missing or damaged."""
+def load_segment(
+    source: SegmentSource, manifest: Manifest, kind: SegmentKind
+) -> LedgerSegment | None:
+    """Return the verified segment of `kind`, or None if it is missing or damaged."""
     try:
-        if (data := source.read_excerpt(kind)) is None:
+        if (data := source.read_segment(kind)) is None:
             return None
-        excerpt = Decoder[Excerpt](Excerpt, "ledger excerpt").decode(data)
-        verify_checkpoint(manifest, excerpt.checkpoint)
-        leaves = dict(enumerate(excerpt.list_leaf_hashes(), excerpt.first_index))
-        verify_multiproof(leaves, excerpt.checkpoint.size, excerpt.proof, excerpt.checkpoint.root)
+        segment = Decoder[LedgerSegment](LedgerSegment, "ledger segment").decode(data)
+        verify_checkpoint(manifest, segment.checkpoint)
+        leaves = dict(enumerate(segment.list_leaf_hashes(), segment.first_index))
+        verify_multiproof(leaves, segment.checkpoint.size, segment.proof, segment.checkpoint.root)
     except (InputError, VerificationError) as error:
         logger.error("ignoring the ledger's %s in the key directory: %s", kind, error)
         return None
-    return excerpt
+    return segment
