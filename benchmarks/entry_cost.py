@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from benchmarks.replica_processes import wait_until
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import Lock, LogRecord
+from ruvera.consensus.startup.mode import StartupMode
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
 from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.entries import ClusterOpened, SubtotalCommitted, encode_entry
@@ -121,7 +122,7 @@ async def measure_costs(
             context = node.context.replica._context
             context.log.append_records([LogRecord(1, *item) for item in ledger.log])
             await apply_rounds(node, [b""], 1, 0)
-            context.is_ready, start_s = True, process_time()
+            context.mode, start_s = StartupMode.READY, process_time()
             await apply_rounds(node, payloads, round_size, interval_s)
             live_s, state = process_time() - start_s, node.context.state
             if 2 * len(state.subtotal_indexes) != len(payloads):

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.messages import VoterStatus
-from ruvera.consensus.quorum import can_win, count_required_servers, describe_missing_quorum
+from ruvera.consensus.quorum import can_win, count_required_servers
+from ruvera.consensus.startup.blockers import describe_missing_quorum
 from ruvera.election.checkpoint import QuorumKind
 from tests.support.replicas import get_election
 

@@ -13,7 +13,7 @@ from tests.simulation.trust_monitor import TrustMonitor
 from tests.simulation.world import Disk
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.malicious_coalition import Coalition
-from tests.support.malicious_replica import Attack
+from tests.support.malicious_replica import Attack, skip_rejoin
 from tests.support.malicious_server import MaliciousServer, ServerAttack
 
 
@@ -76,9 +76,7 @@ class MaliciousElection(SimulatedElection):
             duplicate.disk = host.disk.create_snapshot()
             duplicate.start()
             nonce = host.program.context.replica._context.nonce
-            context = duplicate.program.context.replica._context
-            context.nonce = context.safety.nonce = nonce
-            context.is_ready = context.safety.is_member = True
+            skip_rejoin(duplicate.program.context.replica._context, nonce)
 
         def heal_fork() -> None:
             for revert in reverts:

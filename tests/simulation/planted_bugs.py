@@ -18,6 +18,7 @@ from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.member import Member
+from tests.support.malicious_replica import skip_rejoin
 
 Patch = AbstractContextManager[object]
 
@@ -69,8 +70,7 @@ def vote_before_rejoin() -> Iterator[None]:
 
     def initialize_context(original: Callable, context: ReplicaContext, *arguments: Any) -> None:
         original(context, *arguments)
-        context.nonce = context.safety.nonce = b"nonce"
-        context.is_ready = context.safety.is_member = True
+        skip_rejoin(context, b"nonce")
 
     with (
         _wrap_function(ReplicaContext, "__init__", initialize_context),

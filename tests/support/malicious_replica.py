@@ -21,6 +21,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest
 from ruvera.consensus.replica import Replica
 from ruvera.consensus.safety import Prefix, build_statement
+from ruvera.consensus.startup.mode import StartupMode
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import (
     Checkpoint,
@@ -69,6 +70,13 @@ def mutate_value(value: Any, rng: Random) -> Any:
             items = rng.choice([(), (value[index],) * 2, (mutate_value(value[index], rng),)])
             return value[:index] + items + value[index + 1 :]
     return value
+
+
+def skip_rejoin(context: ReplicaContext, nonce: bytes) -> None:
+    """Make the replaying `context` a member with `nonce`, without a Rejoined entry."""
+    context.nonce = context.safety.nonce = nonce
+    context.safety.is_member = True
+    context.advance_mode = lambda _: setattr(context, "mode", StartupMode.READY)
 
 
 def sign_statement(
@@ -214,7 +222,7 @@ class MaliciousRuntime:
 
     def _run_attacks(self) -> None:
         context, rng, attacks = self._context, self._rng, self.attacks
-        if not context.is_running or not self._seen:
+        if self._replica.is_replaying or not self._seen:
             return
         if Attack.WITHHOLD not in attacks:
             self._withheld = set()

@@ -23,6 +23,7 @@ from ruvera.consensus.messages import (
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.rejoin import compute_rejoin_digest
 from ruvera.consensus.safety import Prefix, Safety
+from ruvera.consensus.startup.mode import StartupEvent, StartupMode, get_next_mode
 from ruvera.consensus.store import LedgerStore, Metadata
 from ruvera.consensus.suspicion import Suspicions
 from ruvera.crypto.merkle import EMPTY_ROOT
@@ -88,10 +89,7 @@ class ReplicaContext:
         self.key_directory = key_directory
         self._update_required_prefix()
         self.term = self.safety.term
-        # False until the stored log is loaded.
-        self.is_running = False
-        # Whether this process is a member, and has stored and applied the commit that says so.
-        self.is_ready = False
+        self.mode = StartupMode.REPLAYING
         # The length of the prefix that is known to equal the log of `term`'s leader.
         self.matched_size = 0
         self.live_servers: tuple[int, ...] = ()
@@ -116,6 +114,11 @@ class ReplicaContext:
         self.term_listeners: list[Callable[[], None]] = []
 
     @property
+    def is_ready(self) -> bool:
+        """Whether this process is a member, and has stored and applied the commit that says so."""
+        return self.mode is StartupMode.READY
+
+    @property
     def term_owner(self) -> int:
         """The only server that may lead the current term."""
         return self.term % self.manifest.server_count
@@ -130,12 +133,20 @@ class ReplicaContext:
         """Return the region of `server`."""
         return self.manifest.servers[server].region
 
+    def advance_mode(self, event: StartupEvent) -> None:
+        """Apply the transition of `event` to `mode`."""
+        self.mode = get_next_mode(self.mode, event)
+
     def finish_replay(self) -> None:
         """Start to run on the log that has been loaded."""
         if self.log.checkpoint is not None:
             self.adopt_certificate(self.log.checkpoint)
         self._detect_rollback()
-        self.matched_size, self.is_running = self.log.committed_size, True
+        self.matched_size = self.log.committed_size
+        if self.safety.has_recovery_consent:
+            self.advance_mode(StartupEvent.REPLAYED_WITH_CONSENT)
+        else:
+            self.advance_mode(StartupEvent.REPLAYED)
 
     def set_missing_commit(self, commit: ProvedCommit | None) -> None:
         """Store which proved `commit` this server lacks, so that no restart ends its wait."""
@@ -193,6 +204,7 @@ class ReplicaContext:
         self.safety.adopt_certificate(certificate, self.log)
         self._store_changes()
         if self.safety.is_member and not was_member:
+            self.advance_mode(StartupEvent.REJOIN_COMMITTED)
             self.provenance = replace(
                 self.provenance, has_old_data=False, is_initialized_late=False
             )
@@ -278,7 +290,7 @@ class ReplicaContext:
             self.safety.required_prefix = Prefix(checkpoint.size, checkpoint.root)
 
     def _become_ready(self) -> None:
-        self.is_ready = True
+        self.advance_mode(StartupEvent.REJOIN_STORED)
         logger.info("rejoined in term %d with %d entries", self.term, self.log.committed_size)
 
     def _send_acknowledgement(

@@ -53,7 +53,7 @@ class ForkDetector:
         self._verifier.verify_commit(commit)
         self._proved_commits[sender] = commit
         provers = self.list_provers()
-        manifest, has_consent = context.manifest, context.safety.has_recovery_consent
+        manifest, has_consent = context.manifest, context.mode.has_recovery_consent
         if len(provers) >= (manifest.fault_limit + 1 if has_consent else manifest.quorum):
             raise ForkError(log.committed_size, other.term)
         if sender == context.term_owner:

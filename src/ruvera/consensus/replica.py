@@ -45,15 +45,13 @@ from ruvera.consensus.messages import (
     WritePending,
 )
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
-from ruvera.consensus.quorum import (
-    count_required_servers,
-    describe_missing_quorum,
-    describe_slow_quorum,
-)
+from ruvera.consensus.quorum import count_required_servers, describe_slow_quorum
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarrier
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
+from ruvera.consensus.startup.blockers import describe_missing_quorum
 from ruvera.consensus.startup.lock_offers import OfferSender
 from ruvera.consensus.startup.mirror_transfer import MirrorTransfer
+from ruvera.consensus.startup.mode import StartupMode
 from ruvera.consensus.startup.rollback import CommitRecorder
 from ruvera.consensus.startup.segments import build_segment, load_segment
 from ruvera.consensus.store import initialize_storage
@@ -104,7 +102,8 @@ class Replica:
         self._catch_up = CatchUp(context, self._follower)
         self._fork_detector = ForkDetector(context)
         self._view_change = ViewChange(context, self._become_leader)
-        self.mirror_transfer = MirrorTransfer(context, self._view_change.lock_transfer)
+        self._lock_transfer = self._view_change.lock_transfer
+        self.mirror_transfer = MirrorTransfer(context, self._lock_transfer)
         self._commit_recorder = CommitRecorder(context)
         self._barrier = ReadBarrier(context)
         endorser = Endorser(context)
@@ -135,12 +134,12 @@ class Replica:
         self._subscribe(AcknowledgementBatch, self._handle_acknowledgements)
         self._subscribe(FetchRequest, self._catch_up.handle_fetch_request)
         self._subscribe(FetchReply, self._handle_fetch_reply)
-        self._subscribe(FetchProbe, self._view_change.lock_transfer.handle_probe)
-        self._subscribe(OfferSent, self._view_change.lock_transfer.handle_offer_sent)
+        self._subscribe(FetchProbe, self._lock_transfer.handle_probe)
+        self._subscribe(OfferSent, self._lock_transfer.handle_offer_sent)
         # This request alone is answered during the replay.
         self._offer_sender = OfferSender(context)
         runtime.subscribe(LockRequest, self._handle_lock_request)
-        self._subscribe(LockOffer, self._view_change.lock_transfer.handle_lock_offer)
+        self._subscribe(LockOffer, self._lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
         self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
@@ -149,7 +148,7 @@ class Replica:
     @property
     def is_replaying(self) -> bool:
         """Whether this server is still loading its stored log."""
-        return not self._context.is_running
+        return self._context.mode is StartupMode.REPLAYING
 
     @property
     def is_ready(self) -> bool:
@@ -330,7 +329,7 @@ class Replica:
                 f"a later commit contradicts this server's ledger, as {len(provers)} servers "
                 f"prove. If this lasts: {FORK_REMEDY}"
             )
-        transfer = self._view_change.lock_transfer
+        transfer = self._lock_transfer
         if not context.has_leader and (description := transfer.describe_blocker()):
             return description
         voters = self._view_change.last_voters
@@ -360,15 +359,17 @@ class Replica:
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
     ) -> None:
         def handle_message(sender: int, message: MessageT) -> None:
-            # Until its whole log is loaded, this server counts as unreachable.
-            if self._context.is_running:
-                self._view_change.lock_transfer.mirror_offers.record_peer(sender)
-                handler(sender, message)
+            mode = self._context.mode
+            if mode is not StartupMode.READY:
+                if mode is StartupMode.REPLAYING:
+                    return  # Until its whole log is loaded, this server counts as unreachable.
+                self._lock_transfer.mirror_offers.record_peer(sender)
+            handler(sender, message)
 
         self._context.runtime.subscribe(message_type, handle_message)
 
     def _handle_lock_request(self, sender: int, request: LockRequest) -> None:
-        self._view_change.lock_transfer.mirror_offers.record_peer(sender)
+        self._lock_transfer.mirror_offers.record_peer(sender)
         self._offer_sender.handle_lock_request(sender, request)
 
     def _replay_slice(self) -> None:
@@ -386,7 +387,7 @@ class Replica:
         self._submissions.handle_tick()
         self._barrier.handle_tick()
         self._commit_recorder.handle_tick()
-        self._view_change.lock_transfer.handle_tick()
+        self._lock_transfer.handle_tick()
         if self._leader is None:
             self._view_change.handle_tick()
         elif self._leader.has_quorum() and not self._context.log.is_backlogged:
@@ -428,7 +429,7 @@ class Replica:
 
     def _handle_fetch_reply(self, sender: int, reply: FetchReply) -> None:
         self._catch_up.handle_fetch_reply(sender, reply)
-        self._view_change.lock_transfer.handle_fetch_reply(sender, reply)
+        self._lock_transfer.handle_fetch_reply(sender, reply)
 
     def _handle_view_request(self, sender: int, request: ViewRequest) -> None:
         if self._leader is not None and request.term == self.term:
@@ -454,7 +455,7 @@ class Replica:
         self._follow_leader(sender, append, self._follower.verify_message(append))
 
     def _follow_leader(self, sender: int, append: Append, content_digest: bytes) -> None:
-        if self._view_change.lock_transfer.may_follow_leader():
+        if self._lock_transfer.may_follow_leader():
             self._follower.handle_append(sender, append, content_digest)
             self._catch_up.schedule_gap_check()
 

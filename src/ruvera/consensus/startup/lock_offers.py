@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedCommit
+from ruvera.consensus.startup.mode import StartupMode
 from ruvera.consensus.startup.rollback import read_recorded_commit
 from ruvera.crypto.hashing import hash_fields
 from ruvera.serialization import encode
@@ -22,8 +23,9 @@ class OfferSender:
         """Send an offer if `sender` may lack a part of it, or has an outdated one."""
         context, own = self._context, build_lock_request(self._context)
         lost_commit = None if context.safety.has_data else self._recorded_commit
+        is_replaying = context.mode is StartupMode.REPLAYING
         may_have_more = (
-            not context.is_running
+            is_replaying
             or lost_commit is not None
             or context.missing_commit is not None
             or (own.lock_term, own.lock_size) > (request.lock_term, request.lock_size)
@@ -32,7 +34,7 @@ class OfferSender:
         )
         if not (may_have_more or request.offer_digest or request.requires_offer):
             return
-        offer = _build_offer(context) if context.is_running else _build_stored_offer(context)
+        offer = _build_stored_offer(context) if is_replaying else _build_offer(context)
         offer = replace(offer, lost_commit=lost_commit)
         digest, last = hash_offer(offer), self._last_offers.get(sender)
         if digest == request.offer_digest:

@@ -30,6 +30,7 @@ from ruvera.consensus.messages import (
 from ruvera.consensus.safety import Prefix
 from ruvera.consensus.startup.lock_offers import build_lock_request
 from ruvera.consensus.startup.mirror_offers import MirrorOffers
+from ruvera.consensus.startup.mode import StartupEvent, StartupMode
 from ruvera.consensus.startup.offer_table import Branch, OfferTable, Target
 from ruvera.consensus.startup.rollback import read_recorded_commit
 from ruvera.consensus.startup.segments import LedgerSegment, load_segment
@@ -78,7 +79,6 @@ class LockTransfer:
         self.mirror_offers = MirrorOffers(context, self.offers)
         self._context = context
         self._on_log_changed = on_log_changed
-        self._has_latest_branch = False
         self._segments: list[LedgerSegment] = []
         self._requests: dict[int, _Request] = {}
         self._reply_durations_s: dict[int, float] = {}
@@ -98,21 +98,21 @@ class LockTransfer:
     def may_follow_leader(self) -> bool:
         """Return False until a consenting server has first fetched the latest offered branch."""
         context, target = self._context, self.offers.target
-        if self._has_latest_branch or not context.safety.has_recovery_consent:
+        if context.mode is not StartupMode.SELECTING_BRANCH:
             return True
         own_term = context.log.checkpoint.term if context.log.checkpoint else 0
         is_on_branch = target is None or target.lock.term == own_term
-        self._has_latest_branch = self._poll_count > INITIAL_POLL_COUNT and is_on_branch
-        return self._has_latest_branch
+        if self._poll_count > INITIAL_POLL_COUNT and is_on_branch:
+            context.advance_mode(StartupEvent.BRANCH_SELECTED)
+            return True
+        return False
 
     def describe_blocker(self) -> str | None:
         """Name the holder and the number of the entries that this server waits for, if any."""
         context, target = self._context, self.offers.target
         if (target is None or self.offers.is_target_lost) and self.mirror_offers.is_pending:
             return self.mirror_offers.describe_blocker()
-        if target is None or (
-            self.offers.is_target_lost and not context.safety.has_recovery_consent
-        ):
+        if target is None or (self.offers.is_target_lost and not context.mode.has_recovery_consent):
             return None
         name = context.manifest.servers[target.holder].name
         remedy = f"If this makes no progress, start {name}"
@@ -127,7 +127,7 @@ class LockTransfer:
             return description
         return (
             f"{description}. They may include receipted ballots, which only "
-            f"{context.manifest.quorum} operators can give up, with "
+            f"{context.manifest.quorum} operators can discard, with "
             "`ruvera recover --discard-unavailable-commits`"
         )
 
@@ -146,7 +146,7 @@ class LockTransfer:
         """Resume the wait for the entries that an earlier process lacked."""
         context = self._context
         self._next_poll_s = context.clock.get_time_s() + POLL_INTERVAL_S
-        for kind in SegmentKind if context.safety.has_recovery_consent else ():
+        for kind in SegmentKind if context.mode.has_recovery_consent else ():
             if segment := load_segment(context.key_directory, context.manifest, kind):
                 self._segments.append(segment)
         commit, log = read_recorded_commit(context), context.log
@@ -176,7 +176,7 @@ class LockTransfer:
         self._next_poll_s += POLL_INTERVAL_S
         self.offers.select_target()
         is_electing = context.is_ready and now_s - context.last_append_s < MEMBER_POLL_DELAY_S
-        if context.safety.has_recovery_consent or not (context.has_leader or is_electing):
+        if context.mode.has_recovery_consent or not (context.has_leader or is_electing):
             self._poll_peers()
 
     def handle_lock_offer(self, sender: int, offer: LockOffer) -> None:
@@ -238,7 +238,7 @@ class LockTransfer:
         )
 
     def _build_request(self) -> LockRequest:
-        requires_offer = self._context.safety.has_recovery_consent and self.offers.is_target_lost
+        requires_offer = self._context.mode.has_recovery_consent and self.offers.is_target_lost
         requires_offer |= self.mirror_offers.find_missing_commit() is not None
         return replace(build_lock_request(self._context), requires_offer=requires_offer)
 
@@ -297,7 +297,7 @@ class LockTransfer:
     def _restore_segments(self) -> None:
         """Append the opening and the close from the key directory, since no peer offers them."""
         log = self._context.log
-        for segment in self._segments if self._context.safety.has_recovery_consent else ():
+        for segment in self._segments if self._context.mode.has_recovery_consent else ():
             if log.committed_size < segment.required_size and segment.extends_log(log):
                 logger.info("restoring %d entries with the key directory", segment.checkpoint.size)
                 self.replace_records(segment.first_index, segment.records)

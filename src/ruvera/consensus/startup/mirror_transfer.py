@@ -12,6 +12,7 @@ from ruvera.consensus.mirror_slices import (
 )
 from ruvera.consensus.safety import Prefix
 from ruvera.consensus.startup.lock_transfer import LockTransfer
+from ruvera.consensus.startup.mode import StartupMode
 from ruvera.crypto.merkle import EMPTY_ROOT
 
 logger = logging.getLogger(__name__)
@@ -31,7 +32,7 @@ class MirrorTransfer:
     @property
     def accepts_offers(self) -> bool:
         """Whether this server has loaded its log, and has no leader."""
-        return self._context.is_running and not self._context.has_leader
+        return self._context.mode is not StartupMode.REPLAYING and not self._context.has_leader
 
     def build_slice(self, start: int) -> LedgerSlice | None:
         """Return the commits from `start` on, or None unless this server has caught up."""

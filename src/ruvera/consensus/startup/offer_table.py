@@ -78,7 +78,7 @@ class OfferTable:
     @property
     def is_waiting_for_replay(self) -> bool:
         """Whether a peer is loading a log that its stored certificate may not describe in full."""
-        return self._context.safety.has_recovery_consent and any(
+        return self._context.mode.has_recovery_consent and any(
             offer.is_replaying and self._replay_poll_counts[peer] < MAX_STALLED_POLLS
             for peer, (offer, _) in self._offers.items()
         )
@@ -222,7 +222,7 @@ class OfferTable:
             return lock.rank > own_rank and not self.is_contradicting(target)
 
         # No entry after the close holds a ballot.
-        is_search_over = context.safety.has_recovery_consent and (
+        is_search_over = context.mode.has_recovery_consent and (
             context.safety.may_discard_commits
             or context.has_signed_close
             or not self.list_unanswered_peers()
