@@ -12,6 +12,7 @@ from ruvera.consensus.errors import SupersededError
 from tests.consensus.test_replica_simulation import FaultInjector, run_fault_phase, use_small_limits
 from tests.support.malicious_replica import Attack
 from tests.support.replicas import ReplicaCluster
+from tests.support.second_recovery import SecondRecoveryError, check_remaining_consent
 
 SERVER_COUNTS = (5, 6, 8, 9, 5, 12, 9, 25)
 PROGRESS_TIMEOUT_S = 300
@@ -80,7 +81,11 @@ def run_simulation(seed):
         cluster.restart_servers([others[0]])
 
     recover_if_required(cluster)
-    wait_until_committed(cluster)
+    try:
+        wait_until_committed(cluster)
+    except TimeoutError:
+        check_remaining_consent(cluster)
+        raise
     cluster.crash_servers(cluster.attacks)
     world.isolate_servers(cluster.attacks)
     cluster.wait_until_honest_servers_agree(PROGRESS_TIMEOUT_S)
@@ -92,6 +97,15 @@ def run_simulation(seed):
 @pytest.mark.parametrize("seed", range(48))
 def test_honest_replicas_stay_correct_and_make_progress(seed):
     run_simulation(seed)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=SecondRecoveryError,
+    reason="a rejoin ends a server's consent, even if the leader omitted an honest empty server",
+)
+def test_leader_that_omits_an_empty_server_forces_no_second_recovery():
+    run_simulation(733024)
 
 
 if __name__ == "__main__":

@@ -258,6 +258,8 @@ class ViewChange:
         for kind in sorted(QuorumKind, key=lambda kind: kind is self._failed_kind):
             if kind is not QuorumKind.MEMBERS and not is_complete:
                 return
+            if kind is not QuorumKind.MEMBERS and self.lock_transfer.is_pending:
+                continue  # A reply has started a wait that `pre_vote.status` predates.
             if can_win(manifest, kind, pre_vote.status, pre_vote.get_voters().values()) and (
                 kind is QuorumKind.MEMBERS or not self._should_wait_for_higher_lock(pre_vote)
             ):
