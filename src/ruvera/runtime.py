@@ -74,6 +74,10 @@ class DeleteRange(Record, frozen=True):
     last_key: bytes
 
 
+class EraseRange(DeleteRange, frozen=True):
+    """A DeleteRange for secrets: no file of the storage keeps a deleted value. It is slower."""
+
+
 class Storage(Protocol):
     """An ordered key-value store. A read is only guaranteed to see writes that are durable."""
 

@@ -10,9 +10,10 @@ from random import Random
 import pytest
 
 from ruvera.errors import InputError
-from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.node.deposits.deposit_table import DepositTable
+from ruvera.runtime import DeleteRange, EraseRange, Put, Table
 from ruvera.server.database import DATABASE_FILE_NAME, Database, StorageError
-from ruvera.server.storage import GroupCommitStorage
+from ruvera.server.storage import BlockingStorage, GroupCommitStorage
 from tests.server.support import TIMEOUT_S, wait_until
 
 DIGEST = bytes(32)
@@ -119,14 +120,45 @@ def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
     assert database._writer.execute("PRAGMA journal_mode").fetchone() == ("wal",)
 
 
+def is_in_any_file(directory, value):
+    content = b"".join(path.read_bytes() for path in directory.iterdir())
+    return any(value[offset : offset + 32] in content for offset in range(0, len(value), 500))
+
+
 def test_deleted_value_is_in_no_file_after_closing(tmp_path, database):
     value = Random(0).randbytes(20_000)
-    for operation in (Put(Table.EVIDENCE, b"key", value), DeleteRange(Table.EVIDENCE, b"a", b"z")):
-        database.stage([operation])
-        database.commit()
+    commit_operations(database, Put(Table.EVIDENCE, b"key", value))
+    commit_operations(database, DeleteRange(Table.EVIDENCE, b"a", b"z"))
     database.close()
-    content = b"".join(path.read_bytes() for path in tmp_path.iterdir())
-    assert not any(value[offset : offset + 32] in content for offset in range(0, len(value), 500))
+    assert not is_in_any_file(tmp_path, value)
+
+
+@pytest.mark.parametrize("is_already_deleted", [False, True])
+def test_erased_deposit_is_in_no_file_of_a_running_server(tmp_path, is_already_deleted):
+    value = Random(0).randbytes(20_000)
+    with closing(BlockingStorage(tmp_path, DIGEST)) as storage:
+        table = DepositTable(storage)
+        table.write_deposits({DIGEST: value})
+        if is_already_deleted:  # As after a crash between the commit and the WAL checkpoint.
+            storage.write([DeleteRange(Table.EVIDENCE, b"", b"\xff")])
+        storage.write([Put(Table.EVIDENCE, b"kept", b"value")])
+        assert is_in_any_file(tmp_path, value)
+        table.erase_all()
+        assert not is_in_any_file(tmp_path, value)
+        assert storage.get(Table.EVIDENCE, b"kept") == b"value"
+
+
+def test_erasure_that_a_reader_blocks_finishes_with_the_next_commit(tmp_path, database):
+    value = Random(0).randbytes(20_000)
+    commit_operations(database, Put(Table.EVIDENCE, b"key", value))
+    database._writer.execute("PRAGMA busy_timeout = 0")
+    database._reader.execute("BEGIN")
+    assert database.get(Table.EVIDENCE, b"key") == value
+    commit_operations(database, EraseRange(Table.EVIDENCE, b"a", b"z"))
+    assert is_in_any_file(tmp_path, value)
+    database._reader.rollback()
+    commit_operations(database)
+    assert not is_in_any_file(tmp_path, value)
 
 
 def test_directory_in_use_is_refused(tmp_path, database):

@@ -13,7 +13,7 @@ from time import monotonic
 
 from ruvera.election.files import create_directory
 from ruvera.errors import InputError, RuveraError
-from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.runtime import DeleteRange, EraseRange, Put, Table
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +45,7 @@ class Database:
         self._directory = data_directory
         self._wal_path = data_directory / f"{DATABASE_FILE_NAME}-wal"
         self._change_count, self._wal_page_limit = 0, WAL_PAGE_LIMIT
+        self._has_erased_values_in_wal = False
         create_directory(data_directory, mode=0o700)
         with ExitStack() as resources, self._translate_errors():
             self._acquire_lock(resources)
@@ -72,6 +73,7 @@ class Database:
         with self._translate_errors():
             self._writer.execute("BEGIN IMMEDIATE")
             for (kind, table), items in groupby(operations, _get_statement_key):
+                self._has_erased_values_in_wal |= kind is EraseRange
                 if kind is Put:
                     statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
                 else:
@@ -90,6 +92,10 @@ class Database:
                 if self._wal_path.stat().st_size > self._wal_page_limit * _PAGE_BYTES:
                     self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
                 self._wal_page_limit = SLOW_DISK_WAL_PAGE_LIMIT if is_slow else WAL_PAGE_LIMIT
+            if self._has_erased_values_in_wal:
+                # Any other checkpoint leaves old frames in the file. A reader can block this one.
+                [(is_busy, _, _)] = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+                self._has_erased_values_in_wal = bool(is_busy)
 
     def _acquire_lock(self, resources: ExitStack) -> None:
         lock_file = resources.enter_context((self._directory / LOCK_FILE_NAME).open("ab"))

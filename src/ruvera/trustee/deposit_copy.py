@@ -22,7 +22,7 @@ from ruvera.ledger.pending_deposits import RecordedDeposit
 from ruvera.ledger.state import ElectionState
 from ruvera.protocol.deposit import compute_deposit_digest, verify_public_deposit
 from ruvera.protocol.deposit_shares import create_void_proof, open_share
-from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.runtime import EraseRange, Put, Storage, Table
 from ruvera.serialization import Decoder, encode
 from ruvera.trustee.context import TrusteeContext
 from ruvera.trustee.ledger_copy import wait_for_callback
@@ -59,7 +59,7 @@ def read_stored_share(storage: Storage, digest: bytes) -> TrusteeShare | None:
 
 def erase_stored_shares(storage: Storage) -> None:
     """Delete every stored deposit. Until the result, a recovery can revive any of them."""
-    storage.write([DeleteRange(Table.CACHE, _KEY_PREFIX, _KEY_PREFIX + b"\xff" * 32)])
+    storage.write([EraseRange(Table.CACHE, _KEY_PREFIX, _KEY_PREFIX + b"\xff" * 32)])
 
 
 class DepositCopy:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 from ruvera.api.trustee_messages import DEPOSIT_BATCH_BYTES
 from ruvera.protocol.frames import Deposit, PublicDeposit
-from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.runtime import EraseRange, Put, Storage, Table
 from ruvera.serialization import Decoder, encode
 
 # The other keys of the table begin with a hash, which nobody can give these 17 bytes.
@@ -60,4 +60,4 @@ class DepositTable:
 
     def erase_all(self) -> None:
         """Delete every deposit. The evidence of the sets keeps their members' public parts."""
-        self._storage.write([DeleteRange(Table.EVIDENCE, _PREFIX, _PREFIX + b"\xff")])
+        self._storage.write([EraseRange(Table.EVIDENCE, _PREFIX, _PREFIX + b"\xff")])
