@@ -111,7 +111,8 @@ def test_repetition_after_a_lost_response_adds_the_member_once(election, monkeyp
     monkeypatch.setattr("ruvera.cli.amend.MEMBER_TIMEOUT_S", 0)
     election.submission_hooks = [commit_without_response]
     assert "repeating the command is safe" in election.run_command("amend add N1", 1).stderr
-    assert election.is_working(election.get_code("amend add N1", computer))
+    option = "--same-person" if computer == SECOND else ""
+    assert election.is_working(election.get_code(f"amend add N1 {option}", computer))
     assert len(election.log.entries) == 1
 
 
@@ -281,7 +282,7 @@ def test_each_import_has_its_own_election_id(election, run_command):
 def test_copy_without_the_import_options_does_not_add_a_member_again(election):
     Path(SECOND, "codes-import.json").unlink()
     code = election.get_code("amend add EVA --allow-similar")
-    assert election.get_code("amend add Eva --allow-similar", SECOND) == code
+    assert election.get_code("amend add Eva --allow-similar --same-person", SECOND) == code
     assert len(election.log.entries) == 1
 
 
@@ -320,7 +321,7 @@ def test_copy_that_lacks_a_second_addition_does_not_call_the_member_removed(elec
 def test_addition_of_a_similar_member_is_repeated_without_the_override(election):
     code = election.get_code("amend add A01 --allow-similar")
     assert "without --allow-similar" in election.run_command("amend add N2", 1, SECOND).stderr
-    assert election.get_code("amend add A01", SECOND) == code
+    assert election.get_code("amend add A01 --same-person", SECOND) == code
 
 
 @pytest.mark.parametrize("error_number", [errno.ENOTSUP, errno.EINVAL])
@@ -419,11 +420,11 @@ def test_copy_repeats_an_addition_from_between_two_recoveries(election, option):
     code = election.get_code("amend add N1")
     election.recover_ledger(0)
     election.run_command("amend resume --yes")
-    assert election.get_code(f"amend add N1 {option}", SECOND) == code
+    assert election.get_code(f"amend add N1 --same-person {option}", SECOND) == code
     assert election.is_working(code) and election.log.member_count == 13
 
 
-@pytest.mark.parametrize("option", ["", "--allow-similar"])
+@pytest.mark.parametrize("option", ["", "--allow-similar", "--same-person"])
 @pytest.mark.parametrize("details", [KIM, "--name 'Kim Lind'", "--email kim@example.org"])
 def test_code_is_not_given_to_a_second_person_with_the_same_id(election, details, option):
     code = election.get_code(f"amend add N1 {EVA}")
@@ -432,12 +433,30 @@ def test_code_is_not_given_to_a_second_person_with_the_same_id(election, details
     assert not Path(SECOND, "codes-amendments.csv").exists()
 
 
-@pytest.mark.parametrize(
-    "details", ["--name 'BERG, Éva'", "--name 'Eva Burg' --email EVA@example.org"]
-)
-def test_addition_is_repeated_with_its_name_or_its_address(election, details):
+def test_addition_is_repeated_with_its_name_and_its_address(election):
     code = election.get_code(f"amend add N1 {EVA}")
+    details = "--name 'BERG, Éva' --email EVA@example.org"
     assert election.get_code(f"amend add N1 {details}", SECOND) == code
+
+
+@pytest.mark.parametrize(
+    ("first_details", "details"),
+    [
+        (EVA, "--name 'Eva Berg' --email other@example.org"),
+        (EVA, "--name 'Kim Berg' --email eva@example.org"),
+        (EVA, "--name 'Eva Berg'"),
+        (EVA, ""),
+        ("--name 'Eva Berg'", "--name 'Eva Berg'"),
+        ("--name 'Eva Berg'", "--email kim@example.org"),
+        ("", ""),
+    ],
+)
+def test_code_of_a_possibly_different_person_needs_a_confirmation(election, first_details, details):
+    code = election.get_code(f"amend add N1 {first_details}")
+    result = election.run_command(f"amend add N1 {details} --allow-similar", 1, SECOND)
+    assert "--same-person" in result.stderr and code not in result.output
+    assert not Path(SECOND, "codes-amendments.csv").exists()
+    assert election.get_code(f"amend add N1 {details} --same-person", SECOND) == code
 
 
 @pytest.mark.parametrize("command", ["reissue", "revoke", "remove"])
@@ -447,6 +466,14 @@ def test_row_of_a_lost_addition_selects_no_other_person_with_its_id(election, co
     code = election.get_code(f"amend add N1 {KIM}")
     result = election.run_command(f"amend {command} N1", 1, SECOND)
     assert "another name and address" in result.stderr and election.is_working(code)
+
+
+def test_row_of_a_lost_addition_selects_no_namesake_with_its_id(election):
+    election.run_command(f"amend add N1 {EVA}", computer=SECOND)
+    election.recover_ledger(0)
+    code = election.get_code("amend add N1 --name 'Eva Berg' --email other@example.org")
+    result = election.run_command("amend reissue N1", 1, SECOND)
+    assert "--same-person" in result.stderr and election.is_working(code)
 
 
 def test_member_tag_depends_on_the_officers_key_and_the_election(election):

@@ -133,6 +133,8 @@ def test_voter_index_of_a_dropped_addition_may_belong_to_another_member(election
     election.run_command("amend reissue ANNA", 1, SECOND)
     assert "voted: unknown" in election.run_command("helpdesk lookup BORIS", 0, SECOND).stdout
     anna_codes = [election.get_code("amend add ANNA")]
+    assert "--same-person" in election.run_command("amend reissue ANNA", 1, SECOND).stderr
+    assert election.get_code("amend add ANNA --same-person", SECOND) == anna_codes[0]
     anna_codes.append(election.get_code("amend reissue ANNA", SECOND))
     assert list(map(election.is_working, [boris_code, *anna_codes])) == [True, False, True]
     assert election.log.member_count == 14

@@ -12,10 +12,11 @@ from ruvera.admin.amendment_session import AmendmentSession, name_commit_on_fail
 from ruvera.admin.codes_file import CodeRow, CodesFile, build_row
 from ruvera.admin.member import Member
 from ruvera.admin.officer_key import (
+    PersonMatch,
+    compare_added_person,
     compute_member_tag,
     derive_added_credential,
     generate_addition_nonce,
-    is_other_person,
 )
 from ruvera.client.amendments import AmendmentRejectedError
 from ruvera.election.amendments import (
@@ -45,7 +46,8 @@ class Amender:
         """Commit an amendment of the kind REVOKE or REMOVE."""
 
         def sign_withdrawal(log: AmendmentLog) -> Amended:
-            row, voter_index = self._find_member(log, member_id)
+            # A withdrawal gives nobody a code, so the ID suffices unless the persons differ.
+            row, voter_index = self._find_member(log, member_id, is_same_person=True)
             return self._sign_change(log, kind, row.member, voter_index)
 
         with self._open_step():
@@ -65,9 +67,17 @@ class Amender:
             return self._commit_amendment(sign_reissue), self._codes.find_members([member_id])[0]
 
     def add_member(
-        self, member: Member, other_cells: Sequence[str], *, allows_similar: bool = False
+        self,
+        member: Member,
+        other_cells: Sequence[str],
+        *,
+        allows_similar: bool = False,
+        is_same_person: bool = False,
     ) -> tuple[Amended, CodeRow]:
-        """Add `member` unless the ledger already has it, and return the amendment and the row."""
+        """Add `member` unless the ledger already has it, and return the amendment and the row.
+
+        `is_same_person` confirms that an earlier addition of the ID was that of `member`.
+        """
         codes, key = self._codes, self._session.officer_key
 
         def sign_addition(log: AmendmentLog) -> Amended:
@@ -81,7 +91,7 @@ class Amender:
                 codes, log, member, other_cells, allows_similar=allows_similar or bool(addition)
             )
             if addition:
-                self._check_added_member(addition, member)
+                self._check_added_member(addition, member, is_same_person=is_same_person)
                 credential = derive_added_credential(key, addition.voter_index, addition.nonce)
                 self._stage_row(checked_member, other_cells, credential)
                 return log.get_history(addition.voter_index)[-1]
@@ -134,7 +144,9 @@ class Amender:
             codes.discard_staged_row()
         return amendment
 
-    def _find_member(self, log: AmendmentLog, member_id: str) -> tuple[CodeRow, int]:
+    def _find_member(
+        self, log: AmendmentLog, member_id: str, *, is_same_person: bool = False
+    ) -> tuple[CodeRow, int]:
         """Return the latest row, and the voter index that `log` shows to be the member's."""
         [row] = self._codes.find_members([member_id])
         latest = log.get_latest(self._compute_tag(row.member))
@@ -142,7 +154,7 @@ class Amender:
         if voter_index is not None and log.is_member(voter_index):
             addition = self._find_addition(log, row.member)
             if addition and row.find_voter_index(log) != voter_index:
-                self._check_added_member(addition, row.member)
+                self._check_added_member(addition, row.member, is_same_person=is_same_person)
             # The code's checksum covers the voter index.
             row.derive_public_key(log.manifest)
             return row, voter_index
@@ -167,13 +179,22 @@ class Amender:
         first = log.get_history(latest.voter_index)[0]
         return first if first.kind is AmendmentKind.ADD else None
 
-    def _check_added_member(self, addition: Amended, member: Member) -> None:
-        """Raise InputError if `addition` gave the ID of `member` to another person."""
-        if is_other_person(self._session.officer_key, addition.nonce, member):
+    def _check_added_member(
+        self, addition: Amended, member: Member, *, is_same_person: bool = False
+    ) -> None:
+        """Raise InputError if `addition` may have given the ID of `member` to another person."""
+        match = compare_added_person(self._session.officer_key, addition.nonce, member)
+        prefix = f"amendment {addition.sequence} added the member_id {member.member_id!r}"
+        if match is PersonMatch.DIFFERENT:
             raise InputError(
-                f"amendment {addition.sequence} added the member_id {member.member_id!r} with "
-                "another name and address. If this is the same person, repeat that `amend add` "
-                "here with its --name or its --email; another person needs another ID"
+                f"{prefix} with another name and address. If this is the same person, repeat that "
+                "`amend add` here with its --name and --email; another person needs another ID"
+            )
+        if match is PersonMatch.UNCERTAIN and not is_same_person:
+            raise InputError(
+                f"{prefix}, possibly for another person: the name and the address are not both "
+                "stated and equal. Check whom it added. For the same person, repeat that "
+                "`amend add` here with --same-person; another person needs another ID"
             )
 
     def _compute_tag(self, member: Member) -> bytes:

@@ -1,6 +1,7 @@
 """The officer's signing key, and the codes that it issues in amendments."""
 
 import hmac
+from enum import Enum, auto
 from pathlib import Path
 from random import Random
 from secrets import token_bytes
@@ -20,6 +21,14 @@ from ruvera.serialization import Bytes32
 OFFICER_KEY_VERSION = 1
 _FIELD_MAC_SIZE = 4
 _SALT_SIZE = NONCE_SIZE - 2 * _FIELD_MAC_SIZE
+
+
+class PersonMatch(Enum):
+    """How a member's name and address compare with those of an addition."""
+
+    SAME = auto()  # Both are stated, and equal.
+    UNCERTAIN = auto()  # Namesakes share a name, and relatives an address.
+    DIFFERENT = auto()  # At least one is stated in both, and each such one differs.
 
 
 class _OfficerKeyFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -68,11 +77,8 @@ def generate_addition_nonce(officer_key: SigningKey, member: Member) -> bytes:
     return salt + b"".join(_compute_field_macs(officer_key, salt, member))
 
 
-def is_other_person(officer_key: SigningKey, nonce: bytes, member: Member) -> bool:
-    """Return whether `member` differs from the addition with `nonce` in each field that both have.
-
-    The result is False if no field is stated in both.
-    """
+def compare_added_person(officer_key: SigningKey, nonce: bytes, member: Member) -> PersonMatch:
+    """Compare `member` with the person of the addition with `nonce`."""
     salt = nonce[:_SALT_SIZE]
     added_macs = (nonce[_SALT_SIZE:-_FIELD_MAC_SIZE], nonce[-_FIELD_MAC_SIZE:])
     macs = _compute_field_macs(officer_key, salt, member)
@@ -82,7 +88,10 @@ def is_other_person(officer_key: SigningKey, nonce: bytes, member: Member) -> bo
         for added_mac, mac, empty_mac in zip(added_macs, macs, empty_macs, strict=True)
         if empty_mac not in (added_mac, mac)
     ]
-    return bool(differences) and all(differences)
+    if differences and all(differences):
+        return PersonMatch.DIFFERENT
+    is_same = len(differences) == len(macs) and not any(differences)
+    return PersonMatch.SAME if is_same else PersonMatch.UNCERTAIN
 
 
 def derive_added_credential(officer_key: SigningKey, voter_index: int, nonce: bytes) -> Credential:

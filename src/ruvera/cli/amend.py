@@ -150,6 +150,12 @@ def reissue_codes(
 @click.option("--email", default="", help="The member's email address.")
 @click.option("--column", multiple=True, metavar="NAME=VALUE", help="A cell of another column.")
 @click.option("--allow-similar", is_flag=True, help="Add a member who resembles another one.")
+@click.option(
+    "--same-person",
+    "is_same_person",
+    is_flag=True,
+    help="Confirm that another computer's addition of this ID was for this person.",
+)
 @manifest_option
 @officer_support.codes_option
 @officer_support.officer_key_option
@@ -159,6 +165,7 @@ def add_member(
     email: str,
     column: tuple[str, ...],
     allow_similar: bool,
+    is_same_person: bool,
     manifest: Manifest,
     codes: CodesFile,
     officer_key_path: Path | None,
@@ -174,7 +181,9 @@ def add_member(
     validate_member(member, "".join(other_cells))
     _validate_email(member.email)
     amender = Amender(_create_session(manifest, officer_key_path), codes)
-    amendment, row = amender.add_member(member, other_cells, allows_similar=allow_similar)
+    amendment, row = amender.add_member(
+        member, other_cells, allows_similar=allow_similar, is_same_person=is_same_person
+    )
     _print_grant(codes, amendment, row, f"{member.member_id} is a member")
 
 
