@@ -220,7 +220,8 @@ def test_checkpoint_of_a_minority(record_path, record_writer):
 @pytest.mark.parametrize("file_name", RECORD_FILES)
 def test_missing_file(record_path, file_name):
     (record_path / file_name).unlink()
-    assert get_failure_message(record_path) == f"record is missing {file_name}"
+    prefix = "no faulty item was found, but the " if file_name == "result.json" else ""
+    assert get_failure_message(record_path) == f"{prefix}record is missing {file_name}"
 
 
 @pytest.mark.parametrize("file_name", RECORD_FILES)

@@ -235,3 +235,22 @@ def test_decrypted_record_without_its_result_names_the_remedy(tmp_path):
     result = CliRunner().invoke(main, ["verify", str(tmp_path)])
     assert result.exit_code == 1 and "no faulty item was found" in result.stderr
     assert "omit --without-result" in result.stderr
+
+
+@pytest.mark.parametrize("has_ledger_result", [False, True])
+def test_record_without_a_result_names_its_lost_evidence(tmp_path, has_ledger_result):
+    election = create_test_election(3, 10)
+    ledger = LedgerBuilder(election)
+    ledger.open_election()
+    key, votes = ledger.state.election_key, [(item, 0) for item in election.credentials]
+    subtotal, evidence = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
+    commit_subtotal(ledger, subtotal, evidence)
+    if has_ledger_result:
+        ledger.close_election()
+        ledger.decrypt_total()
+    RecordWriter(ledger, {subtotal.cluster_id: b""}).write_directory(tmp_path)
+    (tmp_path / "result.json").unlink(missing_ok=True)
+    result = run_command("verify", tmp_path)
+    assert result.exit_code == 1
+    assert "the evidence of 1 subtotal with 10 ballots is lost" in result.stderr
+    assert "no faulty item was found" not in result.stderr

@@ -29,6 +29,7 @@ from ruvera.audit.verify import (
     MIN_BALLOTS_PER_PROCESS,
     ProgressCallback,
     VerificationReport,
+    build_no_result_prefix,
     check_lost_evidence,
 )
 from ruvera.election.amendments import Amended, AmendmentLog
@@ -77,7 +78,7 @@ def open_verified_record(
         for receipt in receipts:
             with name_faulty_part(f"receipt of voter {receipt.voter_index}"):
                 _verify_receipt_is_counted(replay, receipt)
-        stored_result = replay.verify_result("no faulty item was found, but ")
+        stored_result = replay.verify_result(build_no_result_prefix(replay.unverified_subtotals))
         certificate = _build_certificate(replay, stored_result.counts)
         subtotal_count = len(state.subtotal_indexes)
         report = VerificationReport(

@@ -109,13 +109,13 @@ class RecordReplay:
             raise VerificationError(f"{LEDGER_FILE} does not have the root in {CHECKPOINT_FILE}")
 
     def verify_result(self, message_prefix: str = "") -> StoredResult:
-        """Return the verified result. `message_prefix` starts the error if the ledger has none."""
+        """Return the verified result. `message_prefix` starts the error if there is none."""
         state = self.state
         if state.counts is None:
             cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
             raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
         if self.stored_result is None:
-            raise MissingResultFileError(f"record is missing {RESULT_FILE}")
+            raise MissingResultFileError(f"{message_prefix}the record is missing {RESULT_FILE}")
         result = build_stored_result(self.manifest, state.counts, state.amendments.member_count)
         verify_stored_result(self.stored_result, result)
         return result
@@ -131,11 +131,10 @@ class RecordReplay:
         """Return the committed amendments."""
         return self.state.amendments
 
-    def get_voted_flags(self, index_count: int) -> bytes:
-        """Return one byte for each of `index_count` voters: 1 if it is counted, or else 0."""
-        return bytes(
-            self.state.get_receipt_index(voter) is not None for voter in range(index_count)
-        )
+    def get_voted_flags(self, index_count: int, first_index: int = 0) -> bytes:
+        """Return 1 if counted, or else 0, for the voters from `first_index` to `index_count`."""
+        voters = range(first_index, index_count)
+        return bytes(self.state.get_receipt_index(voter) is not None for voter in voters)
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         """Return the receipt of each voter, or None if it has none."""

@@ -14,7 +14,7 @@ from ruvera.audit.evidence_check import (
     verify_all_evidence,
     verify_evidence_digests,
 )
-from ruvera.audit.ledger_replay import LedgerReplay
+from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.audit.record_reader import RecordReader, open_record, open_record_files
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
@@ -124,11 +124,24 @@ def open_verified_record(
         # A record without a result fails below, with a message that denies any other fault.
         for receipt in receipts:
             _verify_receipt_is_counted(state, replay.tree, receipt)
-        result = _verify_result(reader.result, state, "no faulty item was found, but ")
+        prefix = build_no_result_prefix(replay.unverified_subtotals)
+        result = _verify_result(reader.result, state, prefix)
         certificate = build_certificate(replay, result)
         subtotal_count = len(state.subtotal_indexes)
         report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
         yield VerifiedRecord(report, reader, replay.electorate, state, replay.tree)
+
+
+def build_no_result_prefix(unverified_subtotals: Sequence[UnverifiedSubtotal]) -> str:
+    """Return the start of the error for a record without a result, which names lost evidence."""
+    if not unverified_subtotals:
+        return "no faulty item was found, but "
+    ballot_count = sum(item.ballot_count for item in unverified_subtotals)
+    return (
+        f"the evidence of {format_count(len(unverified_subtotals), 'subtotal')} with "
+        f"{format_count(ballot_count, 'ballot')} is lost, so those ballots are not verified. "
+        "No other defect was found, but "
+    )
 
 
 def verify_record_is_complete(path: Path, *, allows_lost_evidence: bool = False) -> Manifest:
@@ -220,12 +233,12 @@ def _open_verified_roll(manifest: Manifest, roll_path: Path) -> Roll:
 def _verify_result(
     result: ElectionResult | None, state: ElectionState, message_prefix: str = ""
 ) -> ElectionResult:
-    """Return the verified `result`. `message_prefix` starts the error if the ledger has none."""
+    """Return the verified `result`. `message_prefix` starts the error if there is none."""
     if (expected := build_ledger_result(state)) is None:
         cause = state.decryption_error or f"it ends in the phase {state.phase.value!r}"
         raise VerificationError(f"{message_prefix}the ledger has no result: {cause}")
     if result is None:
-        raise MissingResultFileError(f"record is missing {RESULT_FILE}")
+        raise MissingResultFileError(f"{message_prefix}the record is missing {RESULT_FILE}")
     for index, items in enumerate(zip(result.questions, expected.questions, strict=False)):
         prefix = (
             f"{RESULT_FILE}, question {index + 1}" if len(expected.questions) > 1 else RESULT_FILE

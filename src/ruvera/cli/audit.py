@@ -73,8 +73,7 @@ def verify_election(
             report = record.report
     except MissingResultFileError as error:
         raise VerificationError(
-            f"no faulty item was found, but the {error}. Its ledger has a result, so export it "
-            "again, and omit --without-result"
+            f"{error}. Its ledger has a result, so export it again, and omit --without-result"
         ) from error
     # The amendments may be thousands of lines, so the verdict and the outcome follow them.
     for amendment in report.certificate.amendments:
