@@ -244,6 +244,8 @@ def test_status_warns_of_late_trustees_and_of_too_few_deposits(election):
     assert not list_warnings(election)
     election.world.run_for(TRUSTEE_TIMEOUT_S + 2)
     assert list_warnings(election) == ["late_trustees"]
+    [warning] = election.list_honest_nodes()[0].deposits.monitor.find_warnings()
+    assert "deposits wait" not in warning.message
     election.trustees[1].crash()
     add_depositors(election, 1)
     election.schedule_close(3600)

@@ -51,7 +51,7 @@ class DepositMonitor:
         if not self._context.replica.is_ready or state.phase is not Phase.OPEN:
             return
         if names := self.list_late_trustees():
-            problem = f"{', '.join(names)}: deposits wait for `ruvera trustee`"
+            problem = f"{', '.join(names)}: `ruvera trustee` has not processed every deposit"
             required_count = len(names) - (manifest.trustee_count - manifest.trustee_threshold)
             if required_count > 0:
                 message = f"{problem}; none is counted until {required_count} of them run it"
