@@ -21,6 +21,7 @@ from ruvera.protocol.deposit import compute_deposit_digest
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.serialization import encode
 from tests.support.amendments import append_amendment
+from tests.support.codes_files import write_codes_file
 from tests.support.deposit_ballots import create_set_evidence, create_test_deposit
 from tests.support.deposit_ledgers import open_deposit_ledger
 from tests.support.elections import create_test_election
@@ -65,6 +66,7 @@ def write_set_record(path, *, uses_old_code=False, change_subtotal=lambda _ledge
     assert ledger.close_election().is_accepted
     ledger.decrypt_total()
     RecordWriter(ledger, {open_set.set_id: evidence}).write_directory(path)
+    return election
 
 
 def test_certificate_names_the_trustees_and_every_uncounted_deposit(tmp_path):
@@ -82,6 +84,21 @@ def test_certificate_names_the_trustees_and_every_uncounted_deposit(tmp_path):
     for text in page, result.output:
         assert "not counted: 2 (voter indexes 20, 21)" in text
         assert "Any 3 of: trustee-0, trustee-1, trustee-2, trustee-3" in text
+
+
+def test_helpdesk_and_receipt_name_an_uncounted_deposit_of_the_record(tmp_path):
+    record_path, codes_path = tmp_path / "record", tmp_path / "codes.csv"
+    record_path.mkdir()
+    write_codes_file(write_set_record(record_path), codes_path)
+    options = ["--election", str(record_path), "--record", str(record_path)]
+    for voter, is_depositor in (20, True), (22, False):
+        for arguments, denial in (
+            (["helpdesk", "lookup", f"M{voter}", "--codes", str(codes_path)], "voted: no"),
+            (["receipt", "--voter", str(voter)], "no receipt: "),
+        ):
+            output = CliRunner().invoke(main, [*arguments, *options]).output
+            assert denial in output and "Vote again" not in output
+            assert ("was deposited, but is not counted" in output) == is_depositor
 
 
 def test_set_with_a_withdrawn_code_is_rejected(tmp_path):

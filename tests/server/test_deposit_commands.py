@@ -6,7 +6,6 @@ import shlex
 import pytest
 from click.testing import CliRunner
 
-from ruvera.admin.codes_file import FIXED_COLUMNS
 from ruvera.api.officer_responses import ABANDONMENT_PATH, AbandonmentConsent
 from ruvera.cli.main import main
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
@@ -14,10 +13,10 @@ from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentLog
-from ruvera.election.credentials import format_code
 from ruvera.node.node import TallyNode
 from tests.server.support import TIMEOUT_S, Deployment, wait_until
 from tests.support.amendments import sign_next_amendment
+from tests.support.codes_files import write_codes_file
 from tests.support.deposit_ledgers import DepositLedgerBuilder
 from tests.support.elections import OFFICER_KEY
 from tests.support.ledgers import add_statements, create_grace_tick
@@ -48,6 +47,14 @@ class DepositDeployment(Deployment):
         builder.state = self.state
         entry = builder.attest_deposits(builder.create_summaries(voters, True))
         await self.commit_entry(entry, lambda: self.state.deposits.waiting_count)
+
+    async def delete_first_deposit(self):
+        builder, pending = DepositLedgerBuilder(self.election, ()), self.state.deposits.pending
+        builder.state = self.state
+        for trustee, has_effect in enumerate(
+            (lambda: pending.get_check(0, 0), lambda: len(pending) == 9)
+        ):
+            await self.commit_entry(builder.create_checks(trustee, unusable=[0]), has_effect)
 
     async def end_grace(self):
         state, grace_s = self.state, self.manifest.grace_s
@@ -95,25 +102,15 @@ async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
 
 
 async def test_status_after_the_close_includes_deleted_deposits_in_the_uncounted(deployment):
-    builder, state = DepositLedgerBuilder(deployment.election, ()), deployment.state
-    builder.state = state
-    pending = state.deposits.pending
-    await deployment.commit_entry(
-        builder.create_checks(0, unusable=[0]), lambda: pending.get_check(0, 0)
-    )
-    await deployment.commit_entry(builder.create_checks(1, unusable=[0]), lambda: len(pending) == 9)
+    await deployment.delete_first_deposit()
     await deployment.end_grace()
-    await wait_until(lambda: state.closed_index)
+    await wait_until(lambda: deployment.state.closed_index)
     assert "Deposits: 0 counted; 10 uncounted" in (await deployment.run_command("status")).output
 
 
 async def test_helpdesk_names_a_deposit_and_reminds_no_depositor(deployment, tmp_path):
     codes_path, output_path = tmp_path / "codes.csv", tmp_path / "reminder.csv"
-    rows = (
-        f"M{index},Member {index},m{index}@example.org,{format_code(credential)},"
-        for index, credential in enumerate(deployment.election.credentials)
-    )
-    codes_path.write_text("\n".join([",".join(FIXED_COLUMNS), *rows, ""]))
+    write_codes_file(deployment.election, codes_path)
     for member_id, answer in ("M2", "voted: deposited;"), ("M12", "voted: no"):
         result = await deployment.run_command(f"helpdesk lookup {member_id} --codes {codes_path}")
         assert answer in result.output
@@ -122,6 +119,35 @@ async def test_helpdesk_names_a_deposit_and_reminds_no_depositor(deployment, tmp
     )
     assert "20 non-voters" in result.output and "10 omitted (deposited" in result.output
     assert "M2," not in output_path.read_text() and "M12," in output_path.read_text()
+
+
+async def test_member_of_a_deleted_deposit_is_told_so_and_is_reminded(deployment, tmp_path):
+    codes_path, output_path = tmp_path / "codes.csv", tmp_path / "reminder.csv"
+    write_codes_file(deployment.election, codes_path)
+    await deployment.delete_first_deposit()
+    result = await deployment.run_command(f"helpdesk lookup M2 --codes {codes_path}")
+    assert "voted: no; a ballot was deposited, but is not counted (code: valid)" in result.output
+    result = await deployment.run_command("receipt --voter 2")
+    assert result.exit_code == 1 and "was deposited, but is not counted" in result.output
+    assert "Vote again if voting is still open" in result.output
+    result = await deployment.run_command(
+        f"helpdesk non-voters --codes {codes_path} --output {output_path}"
+    )
+    assert "21 non-voters" in result.output and "M2," in output_path.read_text()
+    await deployment.record_deposits([2])
+    await wait_until(lambda: deployment.state.has_deposit(2))
+    assert "no receipt yet" in (await deployment.run_command("receipt --voter 2")).output
+
+
+async def test_deposit_that_the_close_left_uncounted_is_named(deployment, tmp_path):
+    write_codes_file(deployment.election, codes_path := tmp_path / "codes.csv")
+    await deployment.delete_first_deposit()
+    await deployment.end_grace()
+    await wait_until(lambda: deployment.state.closed_index)
+    for voter, is_depositor in (2, True), (3, True), (12, False):
+        for command in f"helpdesk lookup M{voter} --codes {codes_path}", f"receipt --voter {voter}":
+            output = (await deployment.run_command(command)).output
+            assert ("was deposited, but is not counted" in output) == is_depositor, output
 
 
 async def test_officer_abandons_the_deposits_only_after_the_grace(deployment):

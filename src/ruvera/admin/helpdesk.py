@@ -11,6 +11,7 @@ from ruvera.admin.codes_file import CodeRow, CodesFile, remove_secrets
 from ruvera.admin.csv_output import format_rows, write_csv_parts
 from ruvera.admin.member import fold_search_text, split_name
 from ruvera.admin.new_member import list_unknown_additions
+from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
 from ruvera.election.credentials import has_valid_checksum
 from ruvera.errors import InputError
@@ -112,7 +113,7 @@ def find_amended_members(
 
 
 class NonVoterFilter:
-    """Selects the members with neither a counted ballot nor a deposit in `voted_flags`."""
+    """Selects the members with neither a counted ballot nor a waiting deposit in `voted_flags`."""
 
     def __init__(self, codes: CodesFile, log: AmendmentLog, voted_flags: bytes) -> None:
         self._log = log
@@ -134,7 +135,8 @@ class NonVoterFilter:
 
     def _has_voted(self, voter_index: int) -> bool:
         # A member who was added after `voted_flags` was fetched has no flag.
-        return any(self._voted_flags[voter_index : voter_index + 1])
+        flags = self._voted_flags[voter_index : voter_index + 1]
+        return VotedFlag.COUNTED in flags or VotedFlag.DEPOSITED in flags
 
 
 def write_non_voters(

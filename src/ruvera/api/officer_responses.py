@@ -50,11 +50,12 @@ class AbandonmentConsent(Struct, frozen=True):
 
 
 class VotedFlag(IntEnum):
-    """DEPOSITED means that the voter has a deposit that a set may still count."""
+    """A set may still count the last deposit of a DEPOSITED voter, but not of an UNCOUNTED one."""
 
     NONE = 0
     COUNTED = 1
     DEPOSITED = 2
+    UNCOUNTED = 3
 
 
 class VotedPage(Struct, frozen=True):

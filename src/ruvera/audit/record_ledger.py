@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+from ruvera.api.voted_flags import compute_voted_flags
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.audit.record_reader import RecordReader, open_record
 from ruvera.audit.verify import verify_ledger
@@ -27,9 +28,10 @@ class RecordLedger:
         """Return the committed amendments."""
         return self._replay.state.amendments
 
-    def get_voted_flags(self, index_count: int) -> bytes:
-        """Return one byte for each of `index_count` voters: 1 if it is counted, or else 0."""
-        return bytes(self._get_receipt_index(voter) is not None for voter in range(index_count))
+    def get_voted_flags(self, index_count: int, first_index: int = 0) -> bytes:
+        """Return the VotedFlag of each voter from `first_index` to `index_count`, exclusive."""
+        voters = range(first_index, index_count)
+        return compute_voted_flags(self._replay.state, voters).ljust(len(voters), b"\0")
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         """Return the verified receipt of each voter, or None if it has none."""

@@ -1,6 +1,5 @@
 """The `helpdesk` commands."""
 
-from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path
 
@@ -19,7 +18,7 @@ from ruvera.cli.election_format import (
 from ruvera.cli.ledger_source import (
     LedgerSource,
     open_ledger_source,
-    query_waiting_deposit,
+    query_deposit_flag,
     record_option,
 )
 from ruvera.cli.officer_support import FILE, codes_option, print_fields
@@ -56,15 +55,12 @@ def look_up_member(
         list_unknown_indexes = cache(partial(list_unknown_additions, codes, log))
         descriptions = [
             _describe_vote(
+                manifest,
                 source,
                 row.find_voter_index(log),
                 get_code_status(log, row, list_unknown_indexes)
                 if has_valid_checksum(row.code)
                 else CodeStatus.DAMAGED,
-                # A record is of a closed election, where no deposit waits.
-                partial(query_waiting_deposit, manifest)
-                if record_path is None
-                else lambda _: False,
             )
             for row in rows
         ]
@@ -86,20 +82,21 @@ def _open_checked_source(manifest: Manifest, record_path: Path | None) -> Ledger
 
 
 def _describe_vote(
-    source: LedgerSource,
-    voter_index: int | None,
-    status: CodeStatus,
-    has_waiting_deposit: Callable[[int], bool],
+    manifest: Manifest, source: LedgerSource, voter_index: int | None, status: CodeStatus
 ) -> str:
     if voter_index is None or status in (CodeStatus.POSSIBLY_ADDED, CodeStatus.DAMAGED):
         # Another computer may have added the member again, at any index.
         return f"voted: unknown (code: {status.value})"
     # In this order, a deposit that is counted between the two queries is never reported as "no".
-    if has_waiting_deposit(voter_index):
+    flag = query_deposit_flag(manifest, source, voter_index)
+    if flag is VotedFlag.DEPOSITED:
         answer = "deposited; the ballot waits to be counted, and has no receipt yet"
+    elif source.get_receipts([voter_index])[0]:
+        answer = "yes, the ballot is counted"
+    elif flag is VotedFlag.UNCOUNTED:
+        answer = f"no; a ballot was deposited, but is not counted (code: {status.value})"
     else:
-        [receipt] = source.get_receipts([voter_index])
-        answer = "yes, the ballot is counted" if receipt else f"no (code: {status.value})"
+        answer = f"no (code: {status.value})"
     return f"voted: {answer}\nvoter index: {voter_index}"
 
 

@@ -36,8 +36,8 @@ class LedgerSource(Protocol):
     def get_amendments(self) -> AmendmentLog:
         """Return the committed amendments."""
 
-    def get_voted_flags(self, index_count: int) -> bytes:
-        """Return the VotedFlag of each of `index_count` voters."""
+    def get_voted_flags(self, index_count: int, first_index: int = 0) -> bytes:
+        """Return the VotedFlag of each voter from `first_index` to `index_count`, exclusive."""
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         """Return the verified receipt of each voter, or None if it has none."""
@@ -58,8 +58,8 @@ class _ServerLedger:
         self._query_servers(lambda api: fetch_amendments(api, log))
         return log
 
-    def get_voted_flags(self, index_count: int) -> bytes:
-        return self._query_servers(lambda api: fetch_voted_flags(api, index_count))
+    def get_voted_flags(self, index_count: int, first_index: int = 0) -> bytes:
+        return self._query_servers(lambda api: fetch_voted_flags(api, index_count, first_index))
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         async def fetch_receipts(api: ApiClient) -> list[Receipt | None]:
@@ -84,16 +84,12 @@ class _ServerLedger:
             ) from error
 
 
-def query_waiting_deposit(
-    manifest: Manifest, voter_index: int, server_index: int | None = None
-) -> bool:
-    """Return whether the servers hold a deposit of `voter_index` that a set may still count."""
-    if not manifest.trustees:
-        return False
-    [flag] = query_api(
-        manifest, server_index, lambda api: fetch_voted_flags(api, voter_index + 1, voter_index)
-    )
-    return flag == VotedFlag.DEPOSITED
+def query_deposit_flag(manifest: Manifest, source: LedgerSource, voter_index: int) -> VotedFlag:
+    """Return the flag of `voter_index`, or NONE without a query if the election has no trustees."""
+    if is_archived(manifest) or not manifest.trustees:
+        return VotedFlag.NONE
+    [flag] = source.get_voted_flags(voter_index + 1, voter_index)
+    return VotedFlag(flag)
 
 
 def open_ledger_source(

@@ -9,6 +9,7 @@ from typing import cast
 
 import click
 
+from ruvera.api.officer_responses import VotedFlag
 from ruvera.archive.receipt import load_device_receipt
 from ruvera.cli.api_query import server_option
 from ruvera.cli.client_support import (
@@ -28,7 +29,7 @@ from ruvera.cli.election_format import (
 from ruvera.cli.ledger_source import (
     LedgerSource,
     open_ledger_source,
-    query_waiting_deposit,
+    query_deposit_flag,
     record_option,
 )
 from ruvera.client.api import ApiError, UnreachableError
@@ -135,15 +136,11 @@ def show_receipt(
             print_line(f"The {source_name} counts the ballot of {receipt_file}.", err=True)
         elif voter_index is not None:
             receipt = _fetch_receipt(manifest, source, voter_index, credential)
-            if receipt is None and record_path is None and manifest.trustees:
-                if query_waiting_deposit(manifest, voter_index, server_index):
-                    raise RuveraError(
-                        f"no receipt yet: a ballot of voter {voter_index} is deposited, and is "
-                        "saved once it has a receipt. Repeat this command later; `ruvera status` "
-                        "shows what deposits wait for"
-                    )
-                # A set may have counted the deposit between the two queries.
-                receipt = _fetch_receipt(manifest, source, voter_index, credential)
+            if receipt is None:
+                flag = query_deposit_flag(manifest, source, voter_index)
+                _report_deposit(voter_index, flag, is_count_final=record_path is not None)
+                if flag is VotedFlag.COUNTED:  # A set has counted it between the two queries.
+                    receipt = _fetch_receipt(manifest, source, voter_index, credential)
     except UnreachableError as error:
         if is_on_local_roll is False:
             raise InputError(
@@ -163,6 +160,21 @@ def show_receipt(
         print_receipt(summary)
     if output_path is not None:
         save_receipt(receipt, output_path)
+
+
+def _report_deposit(voter_index: int, flag: VotedFlag, *, is_count_final: bool) -> None:
+    """Raise RuveraError if `flag` shows a deposit without a receipt."""
+    if flag is VotedFlag.DEPOSITED:
+        raise RuveraError(
+            f"no receipt yet: a ballot of voter {voter_index} is deposited, and is saved once it "
+            "has a receipt. Repeat this command later; `ruvera status` shows what deposits wait for"
+        )
+    if flag is VotedFlag.UNCOUNTED:
+        advice = "The count is final" if is_count_final else "Vote again if voting is still open"
+        raise RuveraError(
+            f"no receipt: a ballot of voter {voter_index} was deposited, but is not counted. "
+            f"{advice}"
+        )
 
 
 def summarize_receipt(manifest: Manifest, receipt: Receipt) -> ReceiptSummary:

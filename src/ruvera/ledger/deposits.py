@@ -146,6 +146,14 @@ class DepositState:
         """Return the voter's deposit, if it is pending or in an open set."""
         return self._deposits.get(voter_index)
 
+    def has_uncounted_deposit(self, voter_index: int) -> bool:
+        """Return whether `list_uncounted` has the voter."""
+        return (
+            voter_index in self._deposits
+            or voter_index in self._abandoned_deposits
+            or voter_index in self._deletion_reasons
+        )
+
     def get_pending_deposit(self, voter_index: int) -> RecordedDeposit | None:
         """Return the voter's deposit, unless a set has taken it."""
         return None if voter_index in self._set_ids else self._deposits.get(voter_index)

@@ -9,10 +9,10 @@ from ruvera.api.officer_responses import (
     AmendmentPage,
     AwaitedRecovery,
     PastRecovery,
-    VotedFlag,
     VotedPage,
 )
 from ruvera.api.responses import MAX_PAGE_LIMIT
+from ruvera.api.voted_flags import compute_voted_flags
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.amendments import Amended, AmendmentRejection, VotingResumed, judge_amendment
 from ruvera.election.entries import Rejection, encode_entry
@@ -100,12 +100,8 @@ class OfficerHandlers:
 
     async def _get_voted(self, request: web.Request) -> web.Response:
         start, state = _parse_start(request), await self._reader.fetch_voter_state()
-        voters = range(state.amendments.index_count)[start : start + VOTERS_PER_PAGE]
-        flags = bytearray([state.get_receipt_index(voter) is not None for voter in voters])
-        if state.deposits.waiting_count and not state.is_total_final:
-            for voter in filter(state.deposits.get_deposit, voters):
-                flags[voter - start] = VotedFlag.DEPOSITED
-        return build_json_response(VotedPage(bytes(flags)))
+        flags = compute_voted_flags(state, range(start, start + VOTERS_PER_PAGE))
+        return build_json_response(VotedPage(flags))
 
 
 def _parse_start(request: web.Request) -> int:
