@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -28,7 +29,7 @@ from ruvera.election.credentials import Credential, format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
 from ruvera.protocol.device import Device
-from ruvera.protocol.frames import Counted
+from ruvera.protocol.frames import Counted, DepositRequest
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.support.clusters import (
     LocalVoter,
@@ -448,3 +449,40 @@ def test_interrupt_after_a_deposit_reports_no_receipt_and_the_vote_resumes(tmp_p
     finally:
         signal.signal(signal.SIGINT, previous_handler)
     assert gateways.deposit_count == 1
+
+
+def test_vote_says_that_its_deposit_is_lost_and_repeats_it(tmp_path, monkeypatch):
+    class LosingGateways(DepositGateways):
+        """Follow the first proof with another request, as after a deletion."""
+
+        def create_connection(self, server):
+            self.connection = super().create_connection(server)
+            return self.connection
+
+        def record_deposit(self, deposit):
+            self.deposits.append(deposit)
+            super().record_deposit(deposit)
+            if self.deposit_count == 1:
+                answers = self.connection._answers
+                asyncio.get_running_loop().call_soon(answers.put_nowait, DepositRequest(True))
+
+    def interrupt_after_second_proof(text, **options):
+        print_line(text, **options)
+        if "Ctrl-C" in text and gateways.deposit_count == 2:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+    gateways = LosingGateways(create_open_ledger(voter_count=10, trustee_count=4))
+    gateways.deposits = []
+    gateways.ledger.election.write(tmp_path)
+    code = format_code(gateways.ledger.election.credentials[0])
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", gateways.open_connection)
+    monkeypatch.setattr("ruvera.cli.vote.print_line", interrupt_after_second_proof)
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 30)
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        result = run_command(tmp_path, "vote", "--code", code, "--choice", "option 1")
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    notices = re.findall("you may leave|Do not leave", result.stderr)
+    assert notices == ["you may leave", "Do not leave", "you may leave"]
+    assert gateways.deposits[0] == gateways.deposits[1]

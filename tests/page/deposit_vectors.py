@@ -41,6 +41,8 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     recorder.add_valid("one proof after a restart", proof)
     recorder.add_valid("two proofs after a restart", proof, proof)
     recorder.add_valid("two proofs after another choice", proof, proof, choice=1)
+    recorder.add_valid("request after two proofs", proof, proof, EXCLUSIVE)
+    recorder.add_valid("one proof after a withdrawal", proof, proof, EXCLUSIVE, proof)
     recorder.add_invalid("proof at another index", frames.Deposited(replace(proof.entry, index=0)))
     other = create_test_deposit(ledger.election, ledger.state.election_key, 20)
     recorder.add_invalid(
@@ -54,6 +56,7 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     grace_entry = ledger.prove_entry(len(ledger.log) - 1)
     refusal = frames.Refused(frames.RefusalReason.CLOSED, grace_entry)
     recorder.add_valid("refusal at the end of the grace", refusal, refusal)
+    recorder.add_valid("refusal after two proofs", proof, proof, refusal)
     ledger.close_election()
     refusal = replace(refusal, entry=ledger.prove_entry(len(ledger.log) - 1))
     recorder.add_valid("refusal at the close", refusal, refusal)
@@ -62,6 +65,8 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     welcome = create_welcome(ledger, deposit_entry=proof.entry, grace_entry=grace_entry)
     recorder.add_valid("one welcome with a deposit", welcome)
     recorder.add_valid("two welcomes with a deposit", welcome, welcome)
+    denial = replace(welcome, deposit_entry=None)
+    recorder.add_valid("welcome without the proven deposit", welcome, welcome, denial)
     welcome = replace(welcome, grace_entry=refusal.entry)
     recorder.add_valid("welcomes with a deposit at the close", welcome, welcome)
 

@@ -191,6 +191,50 @@ def test_proof_that_a_recovery_may_have_dropped_needs_an_honest_server(ledger, v
     assert device.deposit_proof.is_sole_ballot == (cause != "another device")
 
 
+LOBBY_HEARTBEAT = frames.Waiting(1000, False, frames.WaitReason.LOBBY)
+
+
+@pytest.mark.parametrize("answer", ["welcome", "request", "heartbeat", "refusal"])
+def test_proof_is_withdrawn_once_a_gateway_lacks_the_deposit(ledger, voter, answer):
+    device, _ = deposit_and_prove(voter)
+    ledger.end_grace()
+    frame = {
+        "welcome": create_welcome(ledger),
+        "request": EXCLUSIVE,
+        "heartbeat": LOBBY_HEARTBEAT,
+        "refusal": frames.Refused(
+            frames.RefusalReason.CLOSED, ledger.prove_entry(len(ledger.log) - 1)
+        ),
+    }[answer]
+    device.build_hello(0)
+    deliver_from(device, "second", frame)
+    assert device.deposit_proof is None
+    assert device.give_up().result.reason == "no_receipt"
+
+
+def test_withdrawn_proof_returns_only_with_an_honest_server(ledger, voter):
+    device = voter.load_device()
+    deposit = voter.apply_step(device.handle_frame(encode(EXCLUSIVE)))
+    proof = frames.Deposited(record_test_deposits(ledger, deposit))
+    deliver_from(device, "first", proof)
+    for _ in range(2):
+        assert voter.apply_step(deliver_from(device, "third", EXCLUSIVE)) == deposit
+        assert deliver_from(device, "first", proof).needs_agreement
+        deliver_from(device, "second", proof)
+        assert device.deposit_proof.is_sole_ballot
+
+
+def test_proof_survives_a_queue_and_the_heartbeats_after_its_repetition(ledger, voter):
+    device = voter.load_device()
+    deposit = voter.apply_step(device.handle_frame(encode(FALLBACK)))
+    proof = frames.Deposited(record_test_deposits(ledger, deposit))
+    device.handle_frame(encode(proof))
+    device.build_hello(0)
+    for frame in replace(LOBBY_HEARTBEAT, reason=frames.WaitReason.QUEUED), proof, LOBBY_HEARTBEAT:
+        deliver_from(device, "second", frame)
+        assert device.deposit_proof is not None
+
+
 @pytest.mark.parametrize("is_own_seat", [True, False])
 def test_seat_of_another_device_may_count_instead(ledger, cluster, voter, is_own_seat):
     cluster.collect_deals()

@@ -61,6 +61,7 @@ _DEPOSIT_NOTICE = (
     "This device has sent an earlier ballot as a deposit. It may still be counted, and you will "
     "then get its receipt instead of one for the choice that you type now."
 )
+_WITHDRAWAL_NOTICE = "Do not leave yet: a server no longer confirms the deposit, which may be lost."
 _RECEIPT_COMMAND_NOTICE = " `ruvera receipt` fetches the receipt, on any device."
 _STAGE_DESCRIPTIONS = {
     Stage.JOINED: f"waiting for other voters; a cluster needs {MIN_SET_SIZE}",
@@ -238,6 +239,9 @@ class _ProgressPrinter:
 
     def print_progress(self, progress: CastProgress) -> None:
         if (proof := progress.deposit_proof) is None:
+            if self._printed_proof is not None:
+                self._printed_proof = None
+                print_line(_WITHDRAWAL_NOTICE, err=True)
             print_line(f"Not saved yet: {_describe_activity(progress)}", err=True)
         elif proof != self._printed_proof:
             self._printed_proof = proof

@@ -59,6 +59,7 @@ class CastProgress:
     """The state of a cast. `server` is the gateway, or None until one accepts the device.
 
     Once there is a `deposit_proof`, the member may leave. The ballot is saved only with a receipt.
+    The proof returns to None if a gateway lacks the deposit, and the member must then stay.
     """
 
     stage: Stage

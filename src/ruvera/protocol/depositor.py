@@ -1,7 +1,8 @@
 """A device's deposit, which runs beside its attempts: none, then sent, then proven.
 
 A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged. The
-proof is not persisted, since a recovery may drop its entry while the device is away.
+proof is not persisted, since a recovery may drop its entry while the device is away. It is
+withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
 """
 
 from dataclasses import dataclass
@@ -12,10 +13,11 @@ from ruvera.crypto.group import Point, decode_scalars
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.deposit_proof import ProvenDeposit
 from ruvera.election.manifest import Manifest
+from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest, create_deposit, split_deposit
 from ruvera.protocol.device_state import Attempt, DeviceState, StateCipher
 from ruvera.protocol.digests import compute_commitment_digest
-from ruvera.protocol.frames import DepositKind
+from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
 
@@ -45,6 +47,7 @@ class Depositor:
         self, manifest: Manifest, state: DeviceState, cipher: StateCipher, rng: Random
     ) -> None:
         self.proof: DepositProof | None = None
+        self.is_proof_due = False  # From each Hello until its gateway proves a deposit.
         self._manifest = manifest
         self._state = state
         self._cipher = cipher
@@ -94,6 +97,15 @@ class Depositor:
         """Set `proof`. The caller has established that the ledger recently held `proven`."""
         is_sole_ballot = self.is_own_deposit(proven.digest) and not self._has_other_ballot(proven)
         self.proof = DepositProof(proven.digest, is_sole_ballot, cast_duration_s)
+
+    def is_denial(self, frame: frames.ServerFrame) -> bool:
+        """Return whether a gateway that has the voter's deposit would not have sent `frame`."""
+        match frame:
+            case frames.Welcome():
+                return frame.deposit_entry is None and frame.receipt is None
+            case frames.Waiting():
+                return self.is_proof_due and frame.reason in (WaitReason.LOBBY, WaitReason.CLUSTER)
+        return isinstance(frame, frames.DepositRequest | frames.Refused)
 
     def erase_unneeded_secrets(self) -> None:
         """Erase the choice if only the proven deposit can count it, since the member may leave."""

@@ -172,7 +172,7 @@ class Device:
 
     @property
     def deposit_proof(self) -> DepositProof | None:
-        """The voter's deposit, if the servers have proven one since the latest `open` or `cast`."""
+        """The voter's deposit, if it was proven since `open` or `cast`, and not withdrawn."""
         return self._depositor.proof
 
     @property
@@ -280,7 +280,7 @@ class Device:
     def build_hello(self, response_time_ms: int) -> bytes:
         """Return the frame that starts the attempt on a connection. The coordinator sizes its wait
         for this device's deal by `response_time_ms`."""
-        self._response_time_ms = response_time_ms
+        self._response_time_ms, self._depositor.is_proof_due = response_time_ms, True
         attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
         seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
         gateway_digest = compute_gateway_digest(self._manifest.digest, self.gateway_name)
@@ -305,7 +305,12 @@ class Device:
 
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
-        match frame := frames.decode_server_frame(data):
+        frame = frames.decode_server_frame(data)
+        if self.deposit_proof is not None and self._depositor.is_denial(frame):
+            # One server suffices, since the member only stays until f + 1 prove it again.
+            self._agreeing_servers.pop(self.deposit_proof.digest, None)
+            self._depositor.proof, self._deposited_at_s = None, -inf
+        match frame:
             case frames.Welcome():
                 return self._handle_welcome(frame)
             case frames.Counted():
@@ -539,6 +544,7 @@ class Device:
         return Step(encode(state), (encode(state.deposit),))
 
     def _handle_deposit_entry(self, entry: ProvenEntry) -> Step:
+        self._depositor.is_proof_due = False
         if not self._confirm_deposit(entry):
             return Step(retry_after_s=0.0, needs_agreement=True)
         self._depositor.erase_unneeded_secrets()

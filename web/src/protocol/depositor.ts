@@ -2,7 +2,8 @@
  * The rules of a device's deposit: a port of `ruvera.protocol.depositor`.
  *
  * A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged.
- * The proof is not persisted, since a recovery may drop its entry while the device is away.
+ * The proof is not persisted, since a recovery may drop its entry while the device is away. It is
+ * withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
  */
 
 import { equalBytes } from "../bytes.ts";
@@ -11,6 +12,7 @@ import type { Manifest } from "../election/manifest.ts";
 import { computeDepositDigest } from "./deposit.ts";
 import type { DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
+import type { ServerFrame } from "./frames.ts";
 
 /**
  * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
@@ -46,6 +48,17 @@ export function isOwnDeposit(
 export function createDepositProof(state: DeviceState, proven: ProvenDeposit): DepositProof {
   const { digest } = proven;
   return { digest, isSoleBallot: isOwnDeposit(state, digest) && !hasOtherBallot(state, proven) };
+}
+
+/**
+ * Returns whether a gateway that has the voter's deposit would not have sent `frame`.
+ *
+ * `isProofDue` holds from each Hello until its gateway proves a deposit.
+ */
+export function isDepositDenial(frame: ServerFrame, isProofDue: boolean): boolean {
+  if (frame.tag === "welcome") return !frame.depositEntry && !frame.receipt;
+  if (frame.tag === "waiting") return isProofDue && ["lobby", "cluster"].includes(frame.reason);
+  return frame.tag === "deposit_request" || frame.tag === "refused";
 }
 
 /** Returns whether an earlier deposit, or a seat that is not this cast's, may be counted. */

@@ -27,6 +27,7 @@ import {
   createDepositProof,
   type DepositProof,
   getDepositKind,
+  isDepositDenial,
   isOwnDeposit,
 } from "./depositor.ts";
 import {
@@ -137,7 +138,7 @@ export class Device {
   gatewayName = "";
   /** The driver sets this once the count is final. No cast then waits for its deadline. */
   isCountFinal = false;
-  /** The voter's deposit, if the servers have proven one since the latest `open` or `cast`. */
+  /** The voter's deposit, if it was proven since `open` or `cast`, and not withdrawn. */
   depositProof: DepositProof | null = null;
   readonly #agreeingServers = new Map<string, Set<string>>();
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
@@ -147,6 +148,7 @@ export class Device {
   #preparedJoin: PreparedJoin | null = null;
   #preparedDeposit: PreparedDeposit | null = null;
   #isRefusalLate = false;
+  #isProofDue = false;
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
   #depositedAtMs = -Infinity;
@@ -315,6 +317,7 @@ export class Device {
   /** Returns the frame that starts the attempt on a connection. */
   async buildHello(responseTimeMs: number): Promise<DeviceFrame> {
     this.#responseTimeMs = responseTimeMs;
+    this.#isProofDue = true;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
     const signingKey = await importKeyPair("Ed25519", attempt.signingSeed);
@@ -345,6 +348,12 @@ export class Device {
   /** Processes one frame from the gateway. */
   async handleFrame(data: Uint8Array): Promise<Step> {
     const frame = decodeServerFrame(data);
+    if (this.depositProof && isDepositDenial(frame, this.#isProofDue)) {
+      // One server suffices, since the member only stays until f + 1 prove it again.
+      this.#agreeingServers.delete(bytesToHex(this.depositProof.digest));
+      this.depositProof = null;
+      this.#depositedAtMs = -Infinity;
+    }
     switch (frame.tag) {
       case "welcome":
         return this.#handleWelcome(frame);
@@ -581,6 +590,7 @@ export class Device {
   }
 
   async #handleDepositEntry(attempt: Attempt, entry: ProvenEntry): Promise<Step> {
+    this.#isProofDue = false;
     const proof = await this.#confirmDeposit(entry);
     if (!proof) return { retryAfterMs: 0, needsAgreement: true };
     if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.manifest, this.#state)) {

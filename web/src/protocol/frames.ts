@@ -138,7 +138,7 @@ const Refused = defineRecord({
 });
 export type Refused = z.output<typeof Refused>;
 
-const ServerFrame = z.union([
+export const ServerFrame = z.union([
   defineRecord({
     tag: z.literal("waiting"),
     nextFrameMs: DelayMs,
@@ -162,7 +162,7 @@ const ServerFrame = z.union([
   defineRecord({ tag: z.literal("deposit_request"), isExclusive: z.boolean() }),
   defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry }),
 ]);
-type ServerFrame = z.output<typeof ServerFrame>;
+export type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
 
 export const Deal = defineClusterFrame("deal", {

@@ -51,6 +51,9 @@ export function FailureScreen({ reason, isExposed, onRetry, onCancel }: FailureS
           reason,
         })}
       </p>
+      {group === "ended" && manifest.trustees.length > 0 && (
+        <p>{translate("failure.ended.deposit")}</p>
+      )}
       {isExposed && <p>{translate("failure.too_few_voters.companions")}</p>}
       {isOver ? (
         <a class="button primary" href={`status.html${location.search}`}>

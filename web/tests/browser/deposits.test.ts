@@ -89,6 +89,9 @@ test("a member deposits the reference ballot, leaves, and gets the receipt in a 
   expect(questions.map(({ counts }) => counts.slice(0, 3))).toEqual(
     pythonAnswers.map(() => [PYTHON_VOTER_COUNT, 1, 1]),
   );
+  const closedPage = await openTab();
+  await closedPage.goto(counted.allocateVoter(siteUrl).link);
+  await closedPage.getByText("If you deposited a ballot, it was not counted.").waitFor();
 }, 400_000);
 
 test("a deposit survives a reload, a second tab and the clearing of the page", async () => {

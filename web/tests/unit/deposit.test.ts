@@ -1,5 +1,6 @@
 /** The page's deposits. Each check also runs on Python's deposit, so both have one format. */
 
+import { encode } from "@msgpack/msgpack";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
 import { expect, test, vi } from "vitest";
@@ -117,6 +118,23 @@ test("a reloaded page deposits its stored join, and repeats that deposit unchang
   );
   await verifyDeposit(deposit);
   expect((await requestDeposit(reloadDevice(state))).deposit).toEqual(deposit);
+});
+
+test("a proof is withdrawn if the gateway of a later Hello keeps the cast in its lobby", async () => {
+  const { state, frame } = getDeviceVector("two proofs after a restart");
+  const device = new Device(manifest, credential, election);
+  device.load(state);
+  device.resume();
+  for (const name of ["first", "second"]) {
+    device.gatewayName = name;
+    await device.handleFrame(frame);
+  }
+  const heartbeat = encode(["waiting", 1000, false, "lobby", 1000]);
+  await device.handleFrame(heartbeat);
+  expect(device.depositProof).not.toBeNull();
+  await device.buildHello(0);
+  await device.handleFrame(heartbeat);
+  expect(device.giveUp().result.reason).toBe("no_receipt");
 });
 
 test("a seated page makes a valid fallback from a new join", async () => {
