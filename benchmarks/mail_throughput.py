@@ -63,7 +63,8 @@ def import_members(member_count: int) -> None:
 
 @contextmanager
 def run_tally_servers() -> Iterator[None]:
-    names, inventory, now = ["s0", "s1", "s2"], "", datetime.now(UTC).replace(microsecond=0)
+    names, now = ["s0", "s1", "s2"], datetime.now(UTC).replace(microsecond=0)
+    inventory = 'key_holders = "servers"\n'
     Path("public").mkdir()
     with ExitStack() as stack:
         for name in names:

@@ -76,7 +76,7 @@ def manifest(run_command, processes):
     Path("members.csv").write_text("member_id,name,email\n" + "".join(rows))
     run_command(f"roll import members.csv {OPTIONS} --page-url https://vote.example.org/")
     Path("public").mkdir()
-    names, inventory = [f"s{index}" for index in range(5)], ""
+    names, inventory = [f"s{index}" for index in range(5)], 'key_holders = "servers"\n'
     with ExitStack() as stack:
         for name in names:
             ports = [stack.enter_context(reserve_port(HOST)).getsockname()[1] for _ in range(2)]

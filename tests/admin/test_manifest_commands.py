@@ -106,7 +106,7 @@ def test_tolerated_losses_are_stated(run_command):
 
 def test_region_is_judged_by_the_quorum_and_not_by_a_majority(run_command):
     lines = Path("inventory.toml").read_text().splitlines()
-    Path("inventory.toml").write_text("\n".join([*lines[:10], "]"]))
+    Path("inventory.toml").write_text("\n".join([*lines[: lines.index("servers = [") + 6], "]"]))
     result = run_command(CREATE_COMMAND)
     assert (
         "need 4, so 1 may be lost.\nRegions that may be lost: any one of 'south'" in result.stdout

@@ -92,7 +92,9 @@ def test_record_without_a_result_is_never_valid(tmp_path):
 def test_subtotal_forged_by_all_servers_is_detected(
     tmp_path, monkeypatch, min_ballots_per_process, is_decrypted
 ):
-    monkeypatch.setattr("ruvera.audit.verify.MIN_BALLOTS_PER_PROCESS", min_ballots_per_process)
+    monkeypatch.setattr(
+        "ruvera.ledger.evidence_check.MIN_BALLOTS_PER_PROCESS", min_ballots_per_process
+    )
     election = create_test_election(3, 10)
     ledger = LedgerBuilder(election)
     ledger.open_election()

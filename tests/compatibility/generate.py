@@ -54,7 +54,7 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
         f"port = {port + index}\npeer_port = {port + 5 + index}\n"
         for index, name in enumerate(SERVER_NAMES)
     ]
-    (directory / "inventory.toml").write_text("".join(servers))
+    (directory / "inventory.toml").write_text("".join(['key_holders = "servers"\n', *servers]))
     outputs = f"--election election --codes codes.csv --expected-count {member_count}"
     run_ruvera(directory, f"roll import members.csv {outputs} --page-url https://example.org/")
     for name in SERVER_NAMES:

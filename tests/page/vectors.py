@@ -21,6 +21,7 @@ from ruvera.protocol.digests import compute_gateway_digest
 from tests.page.ballot_vectors import generate_ballot_vectors
 from tests.page.deposit_vectors import generate_deposit_vectors
 from tests.page.device_vectors import generate_device_vectors
+from tests.page.election_key_vectors import generate_election_key_vectors
 from tests.support.clusters import create_open_ledger, create_receipt
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import LedgerBuilder, sign_checkpoint
@@ -164,6 +165,7 @@ def generate_vectors() -> dict:
         "receipts": generate_receipt_vectors(ledger),
         "device": generate_device_vectors(create_ledger),
         "deposits": generate_deposit_vectors(),
+        "openings": generate_election_key_vectors(),
     }
 
 

@@ -176,6 +176,7 @@ def get_state_fields(state: ElectionState) -> dict[str, object]:
         "turnout": state.turnout.ballot_counts,
         "amendments": state.amendments.entries,
         "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
+        "trustee_key": vars(state.trustee_key),
         "exposures": vars(state.exposures),
         "failed_reservations": vars(state.failed_reservations),
         "_absences": vars(state._absences),

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
 from ruvera.admin.inventory import INVENTORY_EXAMPLE_VALUES, Inventory
+from ruvera.admin.key_holders import check_default_key_holders
 from ruvera.admin.roll_source import load_roll_source
 from ruvera.admin.toml_file import load_toml
 from ruvera.election.browser_urls import list_browser_hosts
@@ -70,7 +71,14 @@ def assemble_manifest(
         servers=inventory.load_servers(public_key_directory),
         trustees=inventory.load_trustees(public_key_directory),
         trustee_threshold=inventory.get_trustee_threshold(),
+        operator_names=inventory.operator_names,
+        has_trustee_key=inventory.has_trustee_key,
     )
+    if inventory.key_holders is None:
+        try:
+            check_default_key_holders(manifest)
+        except InputError as error:
+            raise InputError(f"{inventory_path}: {error}") from error
     verify_roll(manifest, roll)
     for server, host in zip(manifest.servers, list_browser_hosts(manifest), strict=True):
         if host == server.host.lower():
@@ -102,6 +110,13 @@ def describe_trustees(manifest: Manifest) -> list[str]:
     if not count:
         return [f"Trustees: none, so a ballot counts only if {MIN_SET_SIZE} members vote together."]
     release_count = manifest.release_threshold
+    if manifest.has_trustee_key:
+        return [
+            f"Trustees: {count}. Counting deposited ballots and the result need {threshold}, so "
+            f"{count - threshold} may be lost.",
+            f"Malicious trustees tolerated: {release_count - 1}, even with all servers. Trustees "
+            "alone can read no ballot.",
+        ]
     return [
         f"Trustees: {count}. Counting deposited ballots needs {threshold}, so {count - threshold} "
         "may be lost. No receipted ballot and no result depends on them.",
@@ -134,9 +149,11 @@ def list_deployment_warnings(manifest: Manifest) -> list[str]:
                 "the election"
             )
     if manifest.trustees and manifest.trustee_threshold == manifest.trustee_count:
+        is_fatal = manifest.has_trustee_key
+        effect = "loses the result" if is_fatal else "leaves all deposited ballots uncounted"
         warnings.append(
-            "the loss of any one trustee leaves all deposited ballots uncounted; name at least "
-            "four trustees, with a trustee_threshold below their number"
+            f"the loss of any one trustee {effect}; "
+            "name at least four trustees, with a trustee_threshold below their number"
         )
     period_s = manifest.closes_at_s - manifest.opens_at_s
     if not manifest.trustees and is_electorate_too_small(manifest.roll_size, period_s):

@@ -1,8 +1,8 @@
-"""The inventory of hosts, regions and trustees, joined with their public keys."""
+"""The inventory of hosts, regions, operators and trustees, joined with their public keys."""
 
 import re
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from cryptography import x509
@@ -32,6 +32,8 @@ INVENTORY_EXAMPLE_VALUES = {
     "browser_url": '"https://{name}.tally.example.org:{port}"',
     "trustees": '["anna", "ben", "chloe", "david"]',
     "trustee_threshold": "3",
+    "key_holders": '"servers and trustees"',
+    "operator": '"Example Hosting"',
     "name": '"north-1"',
     "region": '"north"',
     "host": '"north-1.example.org"',
@@ -45,13 +47,14 @@ Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
 class InventoryServer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """One server of the inventory."""
+    """One server of the inventory. `operator` is the party that controls its machine."""
 
     name: str
     region: Annotated[str, msgspec.Meta(min_length=1)]
     host: str
     port: Port = 8443
     peer_port: Port = 9443
+    operator: str | None = None
 
 
 class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -61,6 +64,7 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     browser_url: str = ""
     trustees: tuple[str, ...] = ()
     trustee_threshold: int | None = None
+    key_holders: Literal["servers", "servers and trustees"] | None = None
 
     def __post_init__(self) -> None:
         if len(self.servers) < MIN_SERVER_COUNT:
@@ -94,6 +98,22 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                         f"address {address} is used by {owner_names[address]} and by {server.name}"
                     )
                 owner_names[address] = server.name
+        self._validate_operators()
+        if self.has_trustee_key and not self.trustees:
+            raise InputError(
+                f"key_holders is {self.key_holders!r}, but there are no trustees; add, for "
+                f"example, trustees = {INVENTORY_EXAMPLE_VALUES['trustees']}"
+            )
+
+    @property
+    def has_trustee_key(self) -> bool:
+        """Whether the trustees hold a part of the election key."""
+        return self.key_holders == "servers and trustees"
+
+    @property
+    def operator_names(self) -> tuple[str, ...]:
+        """The operator of each server, or none if the inventory does not name them."""
+        return tuple(item.operator.strip() for item in self.servers if item.operator is not None)
 
     @property
     def requires_browser_certificates(self) -> bool:
@@ -135,6 +155,19 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
             for item, path in paths.items()
         )
+
+    def _validate_operators(self) -> None:
+        unnamed_servers = [server.name for server in self.servers if server.operator is None]
+        if unnamed_servers and self.operator_names:
+            raise InputError(f"operator is missing for {', '.join(unnamed_servers)}")
+        names_by_label: dict[str, str] = {}
+        for name in self.operator_names:
+            # As separate operators, two spellings would hide one that can read a ballot.
+            if (first_name := names_by_label.setdefault(normalize_label(name), name)) != name:
+                raise InputError(f"operator is both {first_name!r} and {name!r}; use one spelling")
+        for trustee in self.trustees:
+            if normalize_label(trustee) in names_by_label:
+                raise InputError(f"trustee {trustee} is also an operator; they must be independent")
 
 
 def _load_public_identity(server: InventoryServer, path: Path) -> PublicIdentity:

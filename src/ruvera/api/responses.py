@@ -140,6 +140,7 @@ class StatusResponse(Struct, frozen=True):
     is_officer_waived: bool = False
     rollback_count: int | None = None
     deposits: DepositStatus | None = None
+    awaited_key_trustees: list[str] = []
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""

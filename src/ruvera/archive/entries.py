@@ -37,6 +37,11 @@ class Recovered(Record, frozen=True, tag="recovered"):
     nonce: bytes = b""
 
 
+class ElectionOpened(Record, frozen=True, tag="election_opened"):
+    election_key: bytes
+    statements: Statements = ()
+
+
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     cluster_id: Bytes32
     coordinator: Index
@@ -100,7 +105,7 @@ _CommonEntry = (
     entries.KeyDealt
     | entries.DealerAccused
     | entries.KeyShareConfirmed
-    | entries.ElectionOpened
+    | ElectionOpened
     | ClusterOpened
     | entries.ClusterReassigned
     | SubtotalCommitted
@@ -127,7 +132,7 @@ _decode_array = Decoder[list[msgspec.Raw]](list[msgspec.Raw], "ledger entry").de
 # By version and type, the number of fields before those that a later version appended.
 _FIELD_COUNTS: dict[tuple[int, type[Entry]], int] = {
     (1, Rejoined): 2,
-    (1, entries.ElectionOpened): 1,
+    (1, ElectionOpened): 1,
     (1, ClusterOpened): 4,
     (1, entries.ClusterReassigned): 3,
     (1, SubtotalCommitted): 4,

@@ -26,7 +26,6 @@ from ruvera.audit.certificate import (
 )
 from ruvera.audit.record_reader import open_record_files
 from ruvera.audit.verify import (
-    MIN_BALLOTS_PER_PROCESS,
     ProgressCallback,
     VerificationReport,
     build_no_result_prefix,
@@ -38,6 +37,7 @@ from ruvera.election.electorate import Electorate
 from ruvera.election.manifest import Manifest
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.errors import VerificationError
+from ruvera.ledger.evidence_check import MIN_BALLOTS_PER_PROCESS
 
 _SUBTOTALS_PER_TASK = 16
 

@@ -158,7 +158,7 @@ def _judge_key_share(
     return None
 
 
-def _judge_opening(state: ArchivedState, entry: entries.ElectionOpened, version: int) -> str | None:
+def _judge_opening(state: ArchivedState, entry: stored.ElectionOpened, version: int) -> str | None:
     manifest = state.manifest
     region_sizes = Counter(server.region for server in manifest.servers).values()
     counts = [
@@ -428,7 +428,7 @@ _RULES: dict[type[stored.Entry], tuple[Collection[Phase], _Judge]] = {
     entries.KeyDealt: (_KEY_GENERATION, _judge_dealing),
     entries.DealerAccused: (_KEY_GENERATION, _judge_accusation),
     entries.KeyShareConfirmed: (_KEY_GENERATION + _OPEN, _judge_key_share),
-    entries.ElectionOpened: (_KEY_GENERATION, _judge_opening),
+    stored.ElectionOpened: (_KEY_GENERATION, _judge_opening),
     stored.ClusterOpened: (_OPEN, _judge_cluster_opening),
     entries.ClusterReassigned: (_OPEN, _judge_reassignment),
     stored.SubtotalCommitted: (_OPEN, _judge_subtotal),

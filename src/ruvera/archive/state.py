@@ -137,7 +137,7 @@ class ArchivedState:
                 self.confirmed_servers.clear()
             case entries.KeyShareConfirmed():
                 self.confirmed_servers.add(entry.server)
-            case entries.ElectionOpened():
+            case stored.ElectionOpened():
                 self.phase, self.election_key = Phase.OPEN, entry.election_key
             case entries.TermStarted():
                 self.term = max(self.term, entry.term)

@@ -7,6 +7,7 @@ import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.operators import OperatorPowers, compute_operator_powers
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
 from ruvera.ledger.deposits import UncountedReason
@@ -71,6 +72,8 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     `is_officer_waived` means that voting never resumed after a recovery. `rollbacks` alone
     covers the entries after `ledger_size` too, since a rollback may be noticed only then.
     `set_ballot_count` is the number of counted ballots that were deposited with the trustees.
+    `endorsing_trustees` verified the total, and are none if the servers held the whole key.
+    `operators` is None for an earlier release, whose manifest could not name them.
     """
 
     version: int = CERTIFICATE_VERSION
@@ -97,6 +100,8 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     trustee_threshold: int = 0
     set_ballot_count: int = 0
     uncounted_deposits: list[CertifiedDeposit] = []
+    endorsing_trustees: list[str] = []
+    operators: OperatorPowers | None = None
     server_count: int
     malicious_server_count: int
     member_list_digest: str | None
@@ -138,6 +143,10 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         trustee_threshold=manifest.trustee_threshold,
         set_ballot_count=state.deposits.counted_count,
         uncounted_deposits=[CertifiedDeposit(*item) for item in state.deposits.list_uncounted()],
+        endorsing_trustees=[
+            manifest.trustees[index].name for index in sorted(state.trustee_key.endorsers)
+        ],
+        operators=compute_operator_powers(manifest),
         ledger_size=ledger_size,
         ledger_root=replay.tree.get_root(ledger_size).hex(),
     )

@@ -4,7 +4,6 @@ from collections.abc import Iterator
 
 import msgspec
 
-from ruvera.audit.evidence_check import SubtotalEvidence
 from ruvera.audit.record_reader import RecordReader
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
@@ -30,7 +29,9 @@ from ruvera.election.record_lines import (
     restore_ledger_entry,
 )
 from ruvera.election.roll import Roll
+from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.evidence_check import SubtotalEvidence
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.state import ElectionState
 from ruvera.protocol.evidence import verify_evidence
@@ -201,6 +202,8 @@ def _describe_entry(index: int, entry: Entry | None) -> str:
         description += f" of cluster {entry.cluster_id.hex()}"
     elif isinstance(entry, DecryptionShared):
         description += f" of server {entry.server}"
+    elif isinstance(entry, TrusteeKeyEntry):
+        description += f" of trustee {entry.trustee}"
     return f"ledger entry {index} ({description})"
 
 

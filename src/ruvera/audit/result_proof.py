@@ -1,6 +1,6 @@
 """A small proof that an election's result is decrypted, so that its keys are no longer needed."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +16,7 @@ from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.receipt import verify_proven_entry
 from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
+from ruvera.election.trustee_key_entries import TrusteeDecryptionShared
 from ruvera.errors import VerificationError
 
 T = TypeVar("T")
@@ -23,10 +24,11 @@ T = TypeVar("T")
 RESULT_PROOF_VERSION = 1
 # A proof has about 50 MB at the maximum of 1,000 servers.
 MAX_RESULT_PROOF_BYTES = 2**26
+_SHARE_TAGS = [item.__struct_config__.tag for item in (DecryptionShared, TrusteeDecryptionShared)]
 
 
 class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The content of a manifest file, and a majority's committed decryption shares."""
+    """The content of a manifest file, and the committed decryption shares."""
 
     version: int
     manifest: bytes
@@ -40,7 +42,7 @@ def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False
     with open_record(record_path) as reader:
         for line in reader.read_lines(LEDGER_FILE, LedgerLine):
             tree.append(bytes.fromhex(line.leaf_hash))
-            if line.type == DecryptionShared.__struct_config__.tag:
+            if line.type in _SHARE_TAGS:
                 share_lines.append(line)
     shares = []
     for line in share_lines:
@@ -67,11 +69,17 @@ def read_result_proof(path: Path, proof_type: type[T]) -> T:
     return decode_versioned_json(data, proof_type, RESULT_PROOF_VERSION, f"result proof {path}")
 
 
-def check_share_count(path: Path, manifest: Manifest, entries: Iterable[object]) -> None:
+def check_share_count(path: Path, manifest: Manifest, entries: Sequence[object]) -> None:
     """Require enough decryption shares among the committed `entries` of the proof at `path`."""
     share_count = len({entry.server for entry in entries if isinstance(entry, DecryptionShared)})
     if share_count < manifest.decryption_threshold:
         raise VerificationError(
             f"{path} has {share_count} of the {manifest.decryption_threshold} required "
             "decryption shares"
+        )
+    trustees = {entry.trustee for entry in entries if isinstance(entry, TrusteeDecryptionShared)}
+    if len(trustees) < manifest.trustee_key_threshold:
+        raise VerificationError(
+            f"{path} has {len(trustees)} of the {manifest.trustee_key_threshold} required "
+            "decryption shares of trustees"
         )

@@ -9,11 +9,6 @@ from typing import Any
 import msgspec
 
 from ruvera.audit.certificate import ResultCertificate, build_certificate
-from ruvera.audit.evidence_check import (
-    SubtotalEvidence,
-    verify_all_evidence,
-    verify_evidence_digests,
-)
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.audit.record_reader import RecordReader, open_record, open_record_files
 from ruvera.crypto.merkle import MerkleTree, verify_inclusion
@@ -27,13 +22,15 @@ from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
 from ruvera.election.result import ElectionResult, build_result
 from ruvera.election.roll import ROLL_FILE, Roll, verify_roll
 from ruvera.errors import RuveraError, VerificationError
+from ruvera.ledger.evidence_check import (
+    SubtotalEvidence,
+    verify_all_evidence,
+    verify_evidence_digests,
+)
 from ruvera.ledger.state import ElectionState
 from ruvera.text.count_format import format_count
 
 ProgressCallback = Callable[[int, int], None]
-
-# A worker process starts in about the time that this many ballots take to verify.
-MIN_BALLOTS_PER_PROCESS = 500
 
 
 class MissingResultFileError(VerificationError):
@@ -114,9 +111,8 @@ def open_verified_record(
         roll = _open_verified_roll(manifest, roll_path)
         replay = LedgerReplay(reader, roll)
         state, verified_ballot_count = replay.state, 0
-        process_count = ballot_count // MIN_BALLOTS_PER_PROCESS
         for batch_ballot_count in verify_all_evidence(
-            state.amendments, roll_path, replay.replay_entries(), process_count
+            state.amendments, roll_path, replay.replay_entries(), ballot_count
         ):
             verified_ballot_count += batch_ballot_count
             if on_progress is not None:

@@ -15,6 +15,7 @@ from ruvera.admin.assembly import (
     list_deployment_warnings,
 )
 from ruvera.admin.codes import check_private_path
+from ruvera.admin.key_holders import describe_key_holders
 from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
 from ruvera.admin.roll_source import reserve_roll
 from ruvera.cli.client_support import (
@@ -51,7 +52,7 @@ def manifest_group() -> None:
     "inventory_path",
     required=True,
     type=EXISTING_FILE,
-    help="TOML file of the servers' names, regions and hosts, and the trustees' names.",
+    help="TOML file of the servers' names, regions, hosts and operators, and the trustees' names.",
 )
 @click.option(
     "--public-keys",
@@ -172,8 +173,8 @@ def _print_manifest(manifest: Manifest) -> None:
             f"  key fingerprint {compute_key_fingerprint(server)}"
         )
     click.echo(f"Malicious servers tolerated: {manifest.fault_limit}")
-    for line in describe_trustees(manifest):
-        click.echo(line)
+    for line in (*describe_key_holders(manifest), *describe_trustees(manifest)):
+        print_line(line)
     for trustee in manifest.trustees:
         print_line(f"  {trustee.name}  key fingerprint {compute_trustee_fingerprint(trustee)}")
     print_line(f"Help contact: {manifest.help_contact or 'none'}")

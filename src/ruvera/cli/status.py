@@ -34,7 +34,7 @@ BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
-    "key_generation": "not open; the servers are generating the election key",
+    "key_generation": "not open; the election key is being generated",
     "closed": "closed; the servers are decrypting the total",
     "decrypted": "closed; `ruvera result` prints the result",
 }

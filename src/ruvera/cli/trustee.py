@@ -6,12 +6,20 @@ from random import SystemRandom
 import click
 
 from ruvera.admin.key_erasure import erase_file
-from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
+from ruvera.cli.client_support import (
+    format_time,
+    get_election_directory,
+    manifest_option,
+    print_line,
+)
 from ruvera.cli.election_format import select_proof_format
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.identity import PUBLIC_KEYS_FILE
 from ruvera.election.manifest import Manifest, validate_server_name
 from ruvera.server.storage import open_storage
+from ruvera.text.time_format import load_time_zone
+from ruvera.trustee.key_record import KeyRecordFile
+from ruvera.trustee.key_status import describe_turnout
 from ruvera.trustee.keys import (
     SECRET_KEYS_FILE,
     compute_trustee_fingerprint,
@@ -19,7 +27,7 @@ from ruvera.trustee.keys import (
     find_trustee_index,
     load_trustee_keys,
 )
-from ruvera.trustee.process import run_trustee_process
+from ruvera.trustee.process import read_turnout_report, run_trustee_process
 
 _keys_option = click.option(
     "--keys", "key_directory", required=True, type=EXISTING_DIRECTORY, help="Your key directory."
@@ -43,6 +51,53 @@ def generate_keys(name: str, key_directory: Path) -> None:
     click.echo(f"Key fingerprint: {compute_trustee_fingerprint(info)}")
     click.echo(f"Send {key_directory / PUBLIC_KEYS_FILE} to the officer as {name}.json.")
     click.echo(f"Keep {key_directory / SECRET_KEYS_FILE} secret, and back it up.")
+
+
+@trustee_group.command("prove-backup")
+@manifest_option
+@_keys_option
+@click.option(
+    "--backup",
+    "backup_directory",
+    required=True,
+    type=EXISTING_DIRECTORY,
+    help="The copy of your key directory on another device.",
+)
+def prove_backup(manifest: Manifest, key_directory: Path, backup_directory: Path) -> None:
+    """Check the backup of your keys. If trustees hold a part of the key, the opening needs it."""
+    KeyRecordFile(manifest, key_directory).prove_backup(backup_directory)
+    print_line(f"{backup_directory} has your keys. Keep it safe, and away from this computer.")
+    click.echo("Now keep `ruvera trustee run` running until the election key is ready.")
+
+
+@trustee_group.command("confirm-turnout")
+@manifest_option
+@_keys_option
+@click.option(
+    "--data",
+    "data_directory",
+    required=True,
+    type=EXISTING_DIRECTORY,
+    help="The data directory of `ruvera trustee run`.",
+)
+def confirm_turnout(manifest: Manifest, key_directory: Path, data_directory: Path) -> None:
+    """Allow the decryption of the one total that your trustee has verified."""
+    record_file = KeyRecordFile(manifest, key_directory)
+    report = read_turnout_report(manifest, data_directory)
+    click.echo(
+        f"Turnout: {describe_turnout(report)}\n"
+        f"Uncounted deposits: {report.uncounted_deposit_count:,}\n"
+        f"Closing time: {format_time(report.closes_at_s, load_time_zone(manifest.time_zone))}\n"
+        f"Amendments: {report.amendment_count:,}\n"
+        f"Recoveries: {report.recovery_count}; reported rollbacks: {report.rollback_count}\n"
+        f"Closing root: {report.closing_root}\n"
+        "Dishonest servers could omit ballots until the total reveals the rest. Compare these "
+        "figures with the officer's and the other trustees'. Write the root down, and never "
+        "confirm another one."
+    )
+    click.confirm("Decrypt this total?", abort=True)
+    record_file.confirm_root(report.closing_root)
+    click.echo("Confirmed. Keep `ruvera trustee run` running until it says Complete.")
 
 
 @trustee_group.command("run")
@@ -76,7 +131,11 @@ def erase_keys(key_directory: Path, proof_path: Path | None, cancelled: bool) ->
         manifest = select_proof_format(proof_path).verify_result_proof(proof_path)
         find_trustee_index(manifest, load_trustee_keys(key_directory))
     elif cancelled:
-        click.confirm("Without these keys, deposited ballots may go uncounted. Erase?", abort=True)
+        click.confirm(
+            "Without these keys, deposited ballots may go uncounted. If the trustees hold a part "
+            "of the election key, the whole result may be lost. Erase?",
+            abort=True,
+        )
     else:
         raise click.UsageError("pass --proof or, for a cancelled election, --cancelled")
     erase_file(key_directory / SECRET_KEYS_FILE)

@@ -2,7 +2,8 @@
 
 Key generation is Pedersen's protocol with proofs of knowledge. The server with index i holds the
 value at position i + 1 of the sum of the dealers' polynomials. Every `context` is a digest that
-binds the election and the acting server.
+binds the election and the acting server. Trustees generate and apply their part of the key with
+the same functions, under their own indexes.
 """
 
 from collections.abc import Mapping, Sequence
@@ -197,13 +198,20 @@ def combine_decryption_shares(
 
     Raise VerificationError if a value is not between 0 and `max_value`.
     """
-    positions = tuple(server_index + 1 for server_index in shares)
-    rows = [_decode_decryption_share(share, len(ciphertexts)) for share in shares.values()]
-    targets = [
-        ciphertext.commitment - interpolate_points(positions, column)
-        for ciphertext, column in zip(ciphertexts, zip(*rows, strict=True), strict=True)
-    ]
+    targets = [item.commitment for item in remove_key_part(ciphertexts, shares)]
     return _solve_logarithms(targets, max_value)
+
+
+def remove_key_part(
+    ciphertexts: Sequence[Ciphertext], shares: Mapping[int, bytes]
+) -> list[Ciphertext]:
+    """Return `ciphertexts` under the rest of the key, given a threshold of one part's `shares`."""
+    positions = tuple(holder_index + 1 for holder_index in shares)
+    rows = [_decode_decryption_share(share, len(ciphertexts)) for share in shares.values()]
+    return [
+        Ciphertext(item.ephemeral, item.commitment - interpolate_points(positions, column))
+        for item, column in zip(ciphertexts, zip(*rows, strict=True), strict=True)
+    ]
 
 
 def _solve_logarithms(targets: Sequence[Point], max_value: int) -> list[int]:

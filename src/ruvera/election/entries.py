@@ -24,6 +24,7 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.election.limits import MAX_SET_SIZE
 from ruvera.election.manifest import Manifest
+from ruvera.election.trustee_key_entries import TrusteeKeyEntry, TrusteeSignatures
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Term, encode
 
@@ -103,10 +104,14 @@ class KeyShareConfirmed(Record, frozen=True, tag="key_share_confirmed"):
 
 
 class ElectionOpened(Record, frozen=True, tag="election_opened"):
-    """Fixes the dealer set and publishes its key. The signers have waited for complaints."""
+    """Fixes the dealer set and publishes its key. The signers have waited for complaints.
+
+    If the trustees hold a part of the key, devices require `trustee_signatures` on it.
+    """
 
     election_key: bytes
     statements: Statements = ()
+    trustee_signatures: TrusteeSignatures = ()
 
 
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
@@ -282,6 +287,7 @@ Entry = (
     | ElectionClosed
     | DecryptionShared
     | DepositEntry
+    | TrusteeKeyEntry
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested

@@ -28,6 +28,7 @@ MAX_SLOT_COUNT = 128
 MAX_OPTION_COUNT = MAX_SLOT_COUNT + 1
 MAX_SERVER_COUNT = 1000
 MAX_TRUSTEE_COUNT = 15
+MAX_OPERATOR_NAME_LENGTH = 100
 MAX_ROLL_SIZE = 2**24
 ROLL_HASH_SIZE = 16
 ELECTION_ID_SIZE = 16
@@ -79,6 +80,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     `browser_url` is the template of the servers' URLs for browsers, or empty if it is unknown.
     `trustee_threshold` of the `trustees` confirm each set. Without trustees, the file omits both.
+    `operator_names` has the operator of each server, and is empty if they are unknown. With
+    `has_trustee_key`, the trustees hold a part of the election key. The file omits both defaults.
     """
 
     version: int = MANIFEST_VERSION
@@ -102,12 +105,18 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     servers: tuple[ServerInfo, ...]
     trustees: tuple[TrusteeInfo, ...] = ()
     trustee_threshold: int = 0
+    operator_names: tuple[str, ...] = ()
+    has_trustee_key: bool = False
 
     def __post_init__(self) -> None:
         validate_slot_count(self.questions)
         _validate_servers(self.servers, len(self.region_names))
         if self.trustees or self.trustee_threshold:
             _validate_trustees(self.trustees, self.trustee_threshold, self.servers)
+        if self.has_trustee_key and not self.trustees:
+            raise InputError("has_trustee_key is true, but the election has no trustees")
+        if self.operator_names:
+            _validate_operator_names(self.operator_names, self.server_count)
         if not self.opens_at_s < self.closes_at_s:
             raise InputError(
                 f"closes_at_s {self.closes_at_s} is not after opens_at_s {self.opens_at_s}"
@@ -195,6 +204,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """`k`: the trustees whose shares open a deposit or a set. Any two thresholds share them."""
         return 2 * self.trustee_threshold - len(self.trustees)
 
+    @property
+    def trustee_key_threshold(self) -> int:
+        """The trustees who must sign the election key, and endorse and decrypt the total, or 0."""
+        return self.trustee_threshold if self.has_trustee_key else 0
+
     def derive_voter_key(self, credential: Credential) -> SigningKey:
         """Return the key of `credential` in this election."""
         return credential.derive_signing_key(self.election_id)
@@ -210,6 +224,9 @@ def encode_manifest(manifest: Manifest) -> bytes:
     document = msgspec.to_builtins(manifest)
     if not manifest.trustees:
         del document["trustees"], document["trustee_threshold"]
+    for field_name in ("operator_names", "has_trustee_key"):
+        if not document[field_name]:
+            del document[field_name]
     return encode_json_document(document)
 
 
@@ -256,6 +273,17 @@ def validate_server_name(name: str, role: str = "server") -> None:
 def compute_min_trustee_threshold(trustee_count: int) -> int:
     """Return the lowest threshold at which no single trustee can open a deposit."""
     return (trustee_count + 3) // 2
+
+
+def _validate_operator_names(names: tuple[str, ...], server_count: int) -> None:
+    if len(names) != server_count:
+        raise InputError(f"operator_names has {len(names)} names for {server_count} servers")
+    for name in names:
+        if not name.strip() or not name.isprintable() or len(name) > MAX_OPERATOR_NAME_LENGTH:
+            raise InputError(
+                f"operator {name!r} must be one line of 1 to {MAX_OPERATOR_NAME_LENGTH} "
+                "printable characters"
+            )
 
 
 def _validate_trustees(

@@ -16,6 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.files import decode_versioned_json, encode_json_document, read_bounded_file
 from ruvera.election.manifest import Manifest
+from ruvera.election.trustee_key_entries import verify_key_signatures
 from ruvera.errors import InputError, VerificationError
 from ruvera.serialization import Bytes32, Index, Record
 
@@ -58,6 +59,7 @@ def verify_election_key(manifest: Manifest, proven: ProvenEntry) -> Point:
     entry = verify_proven_entry(manifest, proven)
     if not isinstance(entry, ElectionOpened):
         raise VerificationError(f"ledger entry {proven.index} does not open the election")
+    verify_key_signatures(manifest, entry.election_key, entry.trustee_signatures)
     return Point.decode(entry.election_key)
 
 

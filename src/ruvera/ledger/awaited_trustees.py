@@ -1,6 +1,8 @@
-"""Which trustees the deposits wait for."""
+"""Which trustees the deposits, the opening and the result wait for."""
 
-from ruvera.ledger.state import ElectionState
+from collections.abc import Container
+
+from ruvera.ledger.state import ElectionState, Phase
 
 
 def list_awaited_trustees(state: ElectionState) -> list[str]:
@@ -17,3 +19,19 @@ def list_awaited_trustees(state: ElectionState) -> list[str]:
         steps = open_set.releases if is_confirmed else open_set.confirmations
         awaited |= trustees - {item.trustee for item in steps}
     return [manifest.trustees[index].name for index in sorted(awaited)]
+
+
+def list_awaited_key_trustees(state: ElectionState) -> list[str]:
+    """Return the names of those who have yet to take the current step with their key part.
+
+    The opening needs all of them. The result needs only enough of them to make `t`.
+    """
+    manifest, key = state.manifest, state.trustee_key
+    finished: Container[int]
+    if manifest.has_trustee_key and state.phase is Phase.KEY_GENERATION:
+        finished = key.key_signatures if key.get_joint_key() else key.dealings
+    elif state.phase is Phase.CLOSED and not key.is_decrypted:
+        finished = key.decryption_shares if key.is_endorsed else key.endorsers
+    else:
+        return []
+    return [item.name for index, item in enumerate(manifest.trustees) if index not in finished]

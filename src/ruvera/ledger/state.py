@@ -13,7 +13,13 @@ from msgspec.structs import replace
 from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point
 from ruvera.crypto.hashing import hash_fields
-from ruvera.crypto.threshold import Dealing, JointKey, combine_dealings, combine_decryption_shares
+from ruvera.crypto.threshold import (
+    Dealing,
+    JointKey,
+    combine_dealings,
+    combine_decryption_shares,
+    remove_key_part,
+)
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
 from ruvera.election.deposit_entries import (
     DepositEntry,
@@ -55,6 +61,7 @@ from ruvera.election.entries import (
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.result import Tally, build_tally
+from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.deposits import DepositState, OpenSet
 from ruvera.ledger.failed_reservations import FailedReservations
@@ -69,6 +76,7 @@ from ruvera.ledger.suspensions import (
 )
 from ruvera.ledger.ticks import GraceTicks, VotingTicks
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
+from ruvera.ledger.trustee_key import TrusteeKeyState
 from ruvera.ledger.voters import NO_CLUSTER, VoterTable
 from ruvera.serialization import Record
 
@@ -88,6 +96,7 @@ _MUTABLE_TYPES = (
     FailedReservations,
     IncidentCounts,
     EncryptedTotal,
+    TrusteeKeyState,
     TurnoutHistogram,
     VoterTable,
 )
@@ -175,6 +184,7 @@ class ElectionState:
         self.dealings: dict[int, Dealing] = {}
         self.disqualified_dealers: set[int] = set()
         self.confirmed_servers: set[int] = set()
+        self.trustee_key = TrusteeKeyState(manifest)
         self.election_key: Point | None = None
         self.opened_index: int | None = None
         # Identifies all that the validity of evidence depends on: the key and the amendments.
@@ -288,10 +298,17 @@ class ElectionState:
         )
 
     def get_joint_key(self) -> JointKey | None:
-        """Return the key of the current dealer set, or None while that set is incomplete."""
+        """Return the servers' part of the key, or None while their dealer set is incomplete."""
         if len(self.dealings) < self.manifest.decryption_threshold:
             return None
         return combine_dealings(tuple(self.dealings.values()))
+
+    def compute_election_key(self) -> Point | None:
+        """Return the sum of the key's parts, or None while a dealing is missing."""
+        server_part, trustee_part = self.get_joint_key(), self.trustee_key.get_joint_key()
+        if server_part is None or not self.manifest.has_trustee_key:
+            return server_part.public_key if server_part else None
+        return server_part.public_key + trustee_part.public_key if trustee_part else None
 
     def get_reserving_cluster(self, voter_index: int) -> bytes | None:
         """Return the ID of the open cluster that reserves the voter, if any."""
@@ -473,6 +490,7 @@ class ElectionState:
                 self.disqualified_dealers.add(entry.dealer)
                 # The next dealer set has a different key, and therefore different shares.
                 self.confirmed_servers.clear()
+                self.trustee_key.key_signatures.clear()
             case KeyShareConfirmed():
                 self.confirmed_servers.add(entry.server)
             case ElectionOpened():
@@ -512,6 +530,8 @@ class ElectionState:
                 self.decryption_shares[entry.server] = entry.share
                 if len(self.decryption_shares) == self.manifest.decryption_threshold:
                     self._decrypt_total()
+            case _ if isinstance(entry, TrusteeKeyEntry):
+                self.trustee_key.apply_entry(entry)
 
     def _record_recovery(self, entry: Recovered) -> None:
         signers = sorted(item.server_index for item in entry.statements)
@@ -661,6 +681,8 @@ class ElectionState:
     def _decrypt_total(self) -> None:
         """Set `tally`, or `decryption_error` if a forged subtotal made the sum impossible."""
         total = self.encrypted_total.get_ciphertexts()
+        if self.manifest.has_trustee_key:
+            total = tuple(remove_key_part(total, self.trustee_key.decryption_shares))
         try:
             values = combine_decryption_shares(total, self.decryption_shares, self.ballot_count)
             self.tally = build_tally(self.manifest, values, self.ballot_count)

@@ -8,6 +8,7 @@ from babel import Locale, UnknownLocaleError
 from babel.numbers import format_decimal, format_percent
 
 from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
+from ruvera.election.operators import OperatorPowers
 from ruvera.election.percentages import compute_turnout_percentage
 from ruvera.page.result_messages import Message
 from ruvera.page.translation import Translation, format_message
@@ -156,6 +157,10 @@ class CertificateText:
                 ),
                 translate("certificate.trustees.ballots", count=certificate.set_ballot_count),
             ]
+        if names := ", ".join(certificate.endorsing_trustees):
+            lines_by_key["trustees"].append(translate("certificate.trustees.key", names=names))
+        if certificate.operators is not None:
+            lines_by_key["operators"] = self._describe_operators(certificate.operators)
         return [(translate(f"certificate.{key}"), lines) for key, lines in lines_by_key.items()]
 
     def describe_fingerprints(self) -> list[tuple[str, str]]:
@@ -172,6 +177,23 @@ class CertificateText:
                 certificate.ledger_root,
             ),
         ]
+
+    def _describe_operators(self, powers: OperatorPowers) -> list[str]:
+        unnamed = self.translate("certificate.operators.unnamed")
+        counts = (
+            f"{self._isolate(name or unnamed)} ({self.format_count(count)})"
+            for name, count in powers.server_counts.items()
+        )
+        names_by_key = {
+            "stop": powers.can_stop_vote,
+            "ballot": powers.can_read_ballot,
+            "sums": powers.can_read_sums,
+        }
+        lines = [self.translate("certificate.operators.servers", names=", ".join(counts))]
+        for key, names in names_by_key.items():
+            text = ", ".join(self._list_or_none(name or unnamed for name in names))
+            lines.append(self.translate(f"certificate.operators.{key}", names=text))
+        return lines
 
     def _describe_outage(self, outage: CertifiedOutage) -> str:
         return self.translate(

@@ -115,9 +115,11 @@ def pin_manifest(
             for item, url in zip(manifest.servers, server_urls, strict=True)
         ],
         "trustees": [
-            {"name": item.name, "exchangeKey": item.exchange_key} for item in manifest.trustees
+            {"name": item.name, "signingKey": item.signing_key, "exchangeKey": item.exchange_key}
+            for item in manifest.trustees
         ],
         "releaseThreshold": manifest.release_threshold,
+        "trusteeKeyThreshold": manifest.trustee_key_threshold,
     }
 
 

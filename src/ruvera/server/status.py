@@ -14,6 +14,7 @@ from ruvera.api.responses import (
     StatusResponse,
 )
 from ruvera.election.limits import compute_opening_quorum
+from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
 from ruvera.ledger.state import Phase
 from ruvera.node.node import TallyNode
 from ruvera.server.announcements import Announcement
@@ -105,6 +106,7 @@ class StatusBuilder:
             recovery_count=len(state.recoveries),
             rollback_count=len(state.rollbacks),
             deposits=build_deposit_status(state),
+            awaited_key_trustees=list_awaited_key_trustees(state),
             phase=state.phase.value,
             ballot_count=state.ballot_count,
             ledger_size=self._context.replica.committed_size,

@@ -13,13 +13,17 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from ruvera.api.trustee_messages import create_token
-from ruvera.election.files import encode_json_document, replace_file
+from ruvera.election.files import encode_json_document, read_bounded_file, replace_file
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import open_verified_roll
+from ruvera.errors import InputError
 from ruvera.runtime import Storage
 from ruvera.trustee.http_network import HttpNetwork, open_http_network
+from ruvera.trustee.key_holder import KeyEnvironment
+from ruvera.trustee.key_record import KeyRecordFile
+from ruvera.trustee.key_status import TurnoutReport
 from ruvera.trustee.keys import find_trustee_index, load_trustee_keys
-from ruvera.trustee.status import describe_trustee_status
+from ruvera.trustee.status import TrusteeStatus, describe_trustee_status
 from ruvera.trustee.trustee import Trustee
 
 STATUS_FILE = "status.json"
@@ -103,18 +107,41 @@ def run_trustee_process(
         server.name: create_token(manifest, server, index, identity.signing_key)
         for server in manifest.servers
     }
+    key_environment = None
+    if manifest.has_trustee_key:
+        record_file = KeyRecordFile(manifest, key_directory)
+        key_environment = KeyEnvironment(record_file, election_directory, time.time)
     name = manifest.trustees[index].name
     print_line(f"Trustee {name}. Manifest fingerprint: {manifest.digest.hex()}")
     run_service(
         storage_context,
         open_http_network(manifest, tokens, network_class),
         lambda storage, network: Trustee(
-            manifest, roll, identity, storage, network, SystemRandom()
+            manifest, roll, identity, storage, network, SystemRandom(), key_environment
         ),
         data_directory,
         lambda status: describe_trustee_status(status, manifest),
         print_line,
     )
+
+
+def read_turnout_report(manifest: Manifest, data_directory: Path) -> TurnoutReport:
+    """Return the total that the trustee of `data_directory` has verified, or raise InputError."""
+    path = data_directory / STATUS_FILE
+    try:
+        status = msgspec.json.decode(read_bounded_file(path, "status file"), type=TrusteeStatus)
+    except (FileNotFoundError, msgspec.DecodeError) as error:
+        raise InputError(
+            f"{path} is not a trustee's status file; give the --data of `ruvera trustee run`"
+        ) from error
+    if status.key is None or status.key.turnout is None:
+        raise InputError(
+            "no turnout waits for your confirmation. `ruvera trustee run` last reported: "
+            f"{describe_trustee_status(status, manifest)}"
+        )
+    if status.key.turnout.manifest_digest != manifest.digest.hex():
+        raise InputError(f"{data_directory} is the data directory of another election")
+    return status.key.turnout
 
 
 async def _publish_status(

@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from ruvera.election.manifest import Manifest
 from ruvera.text.count_format import format_count
+from ruvera.trustee.key_status import KeyStatus, describe_key_status
 from ruvera.trustee.mirror import MirrorStatus
 
 
@@ -19,6 +20,7 @@ class TrusteeStatus(Struct, frozen=True):
     has_grace_ended: bool
     is_complete: bool
     mirror: MirrorStatus
+    key: KeyStatus | None = None
 
 
 def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
@@ -29,21 +31,31 @@ def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
         return f"Stopped: {mirror.problem}."
     if status.is_complete:
         return f"Complete: the election is closed with {ballots}. You may stop this with Ctrl-C."
+    key_text = describe_key_status(status.key, manifest) if status.key else ""
+    sentences = [key_text] if key_text else _describe_deposits(status)
+    if not mirror.reachable_server_count:
+        sentences.append(f"None of the {manifest.server_count} servers is reachable.")
+    elif mirror.problem:
+        sentences.append(f"Not following the ledger: {mirror.problem}.")
+    if key_text:
+        return " ".join([*sentences, "Keep this running."])
+    if status.key:
+        sentences.insert(0, "The election key is ready.")
+    period = "Voting has ended" if status.has_grace_ended else "Voting has not ended"
+    return " ".join([*sentences, f"{period}; keep this running."])
+
+
+def _describe_deposits(status: TrusteeStatus) -> list[str]:
     sentences = [
         f"Checked {status.checked_deposit_count:,} of "
         f"{format_count(status.pending_deposit_count, 'waiting deposit')}.",
         f"Confirmed {format_count(status.confirmed_set_count, 'set')}; "
         f"{status.open_set_count:,} open.",
-        f"Counted: {ballots}.",
+        f"Counted: {format_count(status.mirror.ballot_count, 'ballot')}.",
     ]
     if status.refused_set_count:
         sets = format_count(status.refused_set_count, "open set")
         sentences.append(f"Refused {sets}; tell the officer.")
     if status.awaited_trustees:
         sentences.append(f"Waiting for trustees: {', '.join(status.awaited_trustees)}.")
-    if not mirror.reachable_server_count:
-        sentences.append(f"None of the {manifest.server_count} servers is reachable.")
-    elif mirror.problem:
-        sentences.append(f"Not following the ledger: {mirror.problem}.")
-    period = "Voting has ended" if status.has_grace_ended else "Voting has not ended"
-    return " ".join([*sentences, f"{period}; keep this running."])
+    return sentences

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Hashable, Iterator
 from contextlib import suppress
-from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -15,7 +14,7 @@ from ruvera.election.deposit_entries import (
     TrusteeEntry,
     sign_trustee_entry,
 )
-from ruvera.election.entries import encode_entry
+from ruvera.election.entries import Entry, encode_entry
 from ruvera.election.manifest import ServerInfo
 from ruvera.ledger.pending_deposits import Check
 from ruvera.trustee.context import TrusteeContext
@@ -32,6 +31,18 @@ MAX_UNCOMMITTED_VOID_COUNT = 8
 class _Retry(NamedTuple):
     due_s: float
     delay_s: float
+
+
+async def submit_entry(context: TrusteeContext, rotation: ServerRotation, entry: Entry) -> None:
+    """Make one attempt to have one of the next servers of `rotation` accept `entry`."""
+    payload = encode_entry(entry)
+
+    async def send_payload(server: ServerInfo) -> bool | None:
+        reply = await context.network.submit_entry(server, payload)
+        return True if reply.refusal is None else None
+
+    with suppress(UnreachableError):
+        await rotation.run_request(rotation.list_servers()[:SERVERS_PER_ATTEMPT], send_payload)
 
 
 class Submitter:
@@ -66,15 +77,7 @@ class Submitter:
 
     async def submit_entry(self, entry: TrusteeEntry | DepositVoided) -> None:
         """Make one attempt to have a server accept `entry`."""
-        servers = self._rotation.list_servers()[:SERVERS_PER_ATTEMPT]
-        with suppress(UnreachableError):
-            await self._rotation.run_request(
-                servers, partial(self._send_payload, encode_entry(entry))
-            )
-
-    async def _send_payload(self, payload: bytes, server: ServerInfo) -> bool | None:
-        reply = await self._context.network.submit_entry(server, payload)
-        return True if reply.refusal is None else None
+        await submit_entry(self._context, self._rotation, entry)
 
     def _select_due_keys(self, keys: list[Hashable]) -> set[Hashable]:
         """Return those of `keys` that are new or overdue, and forget all but `keys`."""

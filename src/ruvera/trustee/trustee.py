@@ -21,6 +21,7 @@ from ruvera.trustee.context import TrusteeContext
 from ruvera.trustee.decisions import Decisions
 from ruvera.trustee.deposit_copy import DepositCopy, erase_stored_shares
 from ruvera.trustee.deposit_upload import upload_deposits_forever
+from ruvera.trustee.key_holder import KeyEnvironment, KeyHolder
 from ruvera.trustee.keys import find_trustee_index
 from ruvera.trustee.ledger_copy import LedgerCopy
 from ruvera.trustee.mirror import Mirror
@@ -33,7 +34,10 @@ MIN_STEP_INTERVAL_S = 0.1
 
 
 class Trustee:
-    """It is its mirror's listener. `get_status` is available once `is_loaded`."""
+    """It is its mirror's listener. `get_status` is available once `is_loaded`.
+
+    It needs `key_environment` if the trustees hold a part of the election key.
+    """
 
     def __init__(
         self,
@@ -43,10 +47,14 @@ class Trustee:
         storage: Storage,
         network: TrusteeNetwork,
         rng: Random,
+        key_environment: KeyEnvironment | None = None,
     ) -> None:
         index = find_trustee_index(manifest, identity)
         self.mirror = Mirror(manifest, storage, network, rng, [self])
         self._context = TrusteeContext(manifest, roll, identity, index, storage, network, rng)
+        self._key_holder = (
+            KeyHolder(self._context, self.mirror, key_environment) if key_environment else None
+        )
         self._sets = ConfirmedSets(storage)
         self._step_needed = asyncio.Event()
         self._branch_task: asyncio.Task[None] | None = None
@@ -59,6 +67,8 @@ class Trustee:
     async def run_forever(self) -> None:
         """Work until cancelled."""
         async with asyncio.TaskGroup() as self._tasks:
+            if self._key_holder is not None:
+                self._tasks.create_task(self._key_holder.run_forever())
             await self.mirror.run_forever()
 
     def handle_load(self, ledger: LedgerCopy) -> None:
@@ -87,8 +97,9 @@ class Trustee:
             refused_set_count=sum(map(self._decisions.is_set_refused, open_sets)),
             awaited_trustees=tuple(list_awaited_trustees(state)),
             has_grace_ended=state.grace_ended_index is not None,
-            is_complete=state.closed_index is not None,
+            is_complete=(state.tally if self._key_holder else state.closed_index) is not None,
             mirror=self.mirror.get_status(),
+            key=self._key_holder.get_status() if self._key_holder else None,
         )
 
     async def _serve_branch(

@@ -52,6 +52,7 @@ export const Status = z.extend(Conduct, {
   ),
   refresh_after_s: z.number(),
   deposits: z.nullish(Deposits),
+  awaited_key_trustees: z.optional(z.array(z.string())),
 });
 export type Status = z.output<typeof Status>;
 

@@ -22,7 +22,11 @@ const Subtotal = defineRecordPrefix({
 
 const Entry = z.union([
   defineRecordPrefix({ tag: z.literal("recovered") }),
-  defineRecordPrefix({ tag: z.literal("election_opened"), electionKey: Bytes }),
+  defineRecordPrefix({
+ tag: z.literal("election_opened"), electionKey: Bytes,
+    statements: z.unknown(),
+    trusteeSignatures: z.array(defineRecord({ trustee: Index, signature: Bytes })),
+  }),
   defineRecordPrefix({ tag: z.literal("subtotal_committed"), subtotal: Subtotal }),
   defineRecordPrefix({
     tag: z.literal("cluster_aborted"),

@@ -3,6 +3,8 @@
 import * as z from "zod/mini";
 import { equalBytes } from "../bytes.ts";
 import { decodePoint, type Point } from "../crypto/group.ts";
+import { hashFields } from "../crypto/hashing.ts";
+import { verifySignature } from "../crypto/signing.ts";
 import { VerificationError } from "../errors.ts";
 import { Base64Bytes, Bytes, type BytesSchema, decodeJson, Index } from "../serialization.ts";
 import { defineProvenEntry, type ProvenEntry, verifyProvenEntry } from "./checkpoint.ts";
@@ -38,6 +40,20 @@ export async function verifyElectionKey(manifest: Manifest, proven: ProvenEntry)
   if (entry.tag !== "election_opened") {
     throw new VerificationError(`ledger entry ${proven.index} does not open the election`);
   }
+  const signerCount = new Set(entry.trusteeSignatures.map((item) => item.trustee)).size;
+  if (signerCount < manifest.trusteeKeyThreshold) {
+    throw new VerificationError(
+      `the election key has the signatures of ${signerCount} trustees, expected ${manifest.trusteeKeyThreshold}`,
+    );
+  }
+  const digest = hashFields("election-key", manifest.digest, entry.electionKey);
+  await Promise.all(
+    entry.trusteeSignatures.map(async ({ trustee, signature }) => {
+      const signer = manifest.trustees[trustee];
+      if (!signer) throw new VerificationError(`trustee ${trustee} is not in the manifest`);
+      await verifySignature(signer.signingKey, digest, signature);
+    }),
+  );
   return decodePoint(entry.electionKey);
 }
 

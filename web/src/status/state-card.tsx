@@ -78,6 +78,11 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
 /** Returns what a member should know or do. The blockers' own messages are for operators. */
 function getAdvice(state: PageState, status: Status | undefined): string | null {
   if (state === "unreachable" || state === "busy") return translate(`status.${state}_text`);
+  const names = status?.awaited_key_trustees?.join(", ");
+  if (names && state !== "final") {
+    const isCounting = status?.phase === "closed";
+    return translate(isCounting ? "advice.result_trustees" : "advice.key_trustees", { names });
+  }
   if (!status || state === "final" || state === "scheduled") return null;
   if (isRolledBack(status)) return translate("advice.rollback");
   const isBlocked = status.blocker_details.length > 0;

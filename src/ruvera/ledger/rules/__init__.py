@@ -7,7 +7,7 @@ A `judge_*` function rejects a forged or malformed value by raising Verification
 from collections.abc import Callable, Collection
 from typing import Any
 
-from ruvera.election import deposit_entries, entries
+from ruvera.election import deposit_entries, entries, trustee_key_entries
 from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
 from ruvera.election.entries import (
     Entry,
@@ -16,7 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rollbacks import RootSource
-from ruvera.ledger.rules import closing, clusters, deposits, exposure, keys, recovery
+from ruvera.ledger.rules import closing, clusters, deposits, exposure, keys, recovery, trustee_key
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -55,6 +55,8 @@ def judge_entry(
 
 
 def _is_unsupported(state: ElectionState, entry: Entry) -> bool:
+    if isinstance(entry, trustee_key_entries.TrusteeKeyEntry):
+        return not state.manifest.has_trustee_key
     if state.manifest.trustees:
         return isinstance(entry, entries.ExposureProved)
     return isinstance(entry, deposit_entries.DepositEntry)
@@ -82,6 +84,7 @@ _PAUSED_BY_ROLLBACK = (
 _ANY_PHASE = tuple(Phase)
 _KEY_GENERATION = (Phase.KEY_GENERATION,)
 _OPEN = (Phase.OPEN,)
+_CLOSED = (Phase.CLOSED,)
 
 _RULES: _Rules = {
     entries.TermStarted: (_ANY_PHASE, _accept_entry),
@@ -112,5 +115,9 @@ _RULES: _Rules = {
     entries.GraceTicked: (_OPEN, closing.judge_grace_ticked),
     entries.GraceEnded: (_OPEN, closing.judge_grace_ended),
     entries.ElectionClosed: (_OPEN, closing.judge_election_closed),
-    entries.DecryptionShared: ((Phase.CLOSED,), keys.judge_decryption_shared),
+    entries.DecryptionShared: (_CLOSED, keys.judge_decryption_shared),
+    trustee_key_entries.TrusteeKeyDealt: (_KEY_GENERATION, trustee_key.judge_key_dealt),
+    trustee_key_entries.TrusteeKeyConfirmed: (_KEY_GENERATION, trustee_key.judge_key_confirmed),
+    trustee_key_entries.TotalEndorsed: (_CLOSED, trustee_key.judge_total_endorsed),
+    trustee_key_entries.TrusteeDecryptionShared: (_CLOSED, trustee_key.judge_decryption_shared),
 }

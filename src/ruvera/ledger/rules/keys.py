@@ -1,5 +1,7 @@
 """The rules of key generation and decryption."""
 
+from msgspec.structs import replace
+
 from ruvera.crypto.group import Point
 from ruvera.crypto.threshold import (
     verify_complaint,
@@ -51,18 +53,27 @@ def judge_key_share_confirmed(state: ElectionState, entry: entries.KeyShareConfi
 
 
 def judge_election_opened(state: ElectionState, entry: entries.ElectionOpened) -> Verdict:
-    """Require the key of the dealer set, and a quorum of confirmed shares of it."""
-    joint_key = state.get_joint_key()
-    if joint_key is None or len(state.confirmed_servers) < compute_opening_quorum(state.manifest):
+    if (expected_entry := create_opening_entry(state)) is None:
         return Verdict(Rejection.NO_QUORUM)
-    if entry.election_key != joint_key.public_key.encode():
+    if replace(entry, statements=()) != expected_entry:
         return Verdict(Rejection.VERIFICATION_FAILED)
     return judge_statements(state, entry)
+
+
+def create_opening_entry(state: ElectionState) -> entries.ElectionOpened | None:
+    """Return the opening without its statements, or None until enough shares are confirmed."""
+    election_key, trustee_key = state.compute_election_key(), state.trustee_key
+    has_quorum = len(state.confirmed_servers) >= compute_opening_quorum(state.manifest)
+    if election_key is None or not has_quorum or not trustee_key.is_confirmed:
+        return None
+    return entries.ElectionOpened(election_key.encode(), (), trustee_key.list_key_signatures())
 
 
 def judge_decryption_shared(state: ElectionState, entry: entries.DecryptionShared) -> Verdict:
     if entry.server in state.decryption_shares:
         return Verdict(Rejection.DUPLICATE)
+    if not state.trustee_key.is_decrypted:
+        return Verdict(Rejection.NO_QUORUM)
     context = compute_key_context(state.manifest.digest, entry.server)
     total = state.encrypted_total.get_ciphertexts()
     verify_decryption_share(context, total, _get_verification_key(state, entry.server), entry.share)

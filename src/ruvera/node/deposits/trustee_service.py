@@ -6,6 +6,7 @@ from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.deposit_entries import DepositVoided, TrusteeEntry
 from ruvera.election.entries import encode_entry, try_decode_entry
+from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
@@ -43,7 +44,10 @@ class TrusteeService:
         """Submit the trustee's own entry once, if the committed ledger would accept it."""
         context = self._context
         entry = try_decode_entry(payload) if len(payload) <= MAX_PAYLOAD_BYTES else None
-        if not isinstance(entry, TrusteeEntry | DepositVoided) or entry.trustee != trustee_index:
+        if (
+            not isinstance(entry, TrusteeEntry | DepositVoided | TrusteeKeyEntry)
+            or entry.trustee != trustee_index
+        ):
             return SubmissionReply("not_own_entry")
         if not context.replica.is_live:
             return SubmissionReply("no_quorum")

@@ -15,6 +15,7 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.errors import VerificationError
+from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.key_generation import KeyGeneration
@@ -29,6 +30,7 @@ class Decryption:
 
     It handles no message and takes no ciphertext. Its input is the total in this server's own
     committed state, which a quorum must have signed, and the key directory allows one such total.
+    If trustees hold a part of the key, their shares come first.
     """
 
     def __init__(
@@ -54,6 +56,12 @@ class Decryption:
                 f"the sum of the subtotals is invalid ({state.decryption_error}); run "
                 "`ruvera export --without-result` and `ruvera verify` to find the forged subtotal"
             )
+        if names := list_awaited_key_trustees(state):
+            return (
+                f"the result needs {state.manifest.trustee_key_threshold} trustees, and waits for "
+                f"{', '.join(names)}; each must keep `ruvera trustee run` running, and confirm "
+                "the turnout when it asks"
+            )
         return (
             f"{len(state.decryption_shares)} of the {self._context.manifest.decryption_threshold} "
             "required decryption shares are stored; "
@@ -71,7 +79,7 @@ class Decryption:
             return
         context.runtime.call_later(TICK_INTERVAL_S, self._submit_share)
         # The leader decides who is live, and must not be able to suppress a share that way.
-        if not context.replica.is_ready:
+        if not context.replica.is_ready or not state.trustee_key.is_decrypted:
             return
         try:
             if self._payload is None:

@@ -14,7 +14,6 @@ from ruvera.crypto.threshold import (
     recover_key_share,
 )
 from ruvera.election.entries import (
-    ElectionOpened,
     Entry,
     KeyDealt,
     KeyShareConfirmed,
@@ -24,6 +23,8 @@ from ruvera.election.entries import (
 )
 from ruvera.election.limits import compute_opening_quorum
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
+from ruvera.ledger.rules.keys import create_opening_entry
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -109,6 +110,11 @@ class KeyGeneration:
                 f"{len(state.confirmed_servers)} of the {quorum} required servers have confirmed "
                 "their key share; start the servers that are down"
             )
+        if names := list_awaited_key_trustees(state):
+            return (
+                f"the election key waits for the trustees {', '.join(names)}; each must run "
+                "`ruvera trustee prove-backup`, and then keep `ruvera trustee run` running"
+            )
         if len(state.confirmed_servers) == manifest.server_count:
             return "all servers have confirmed their key share; the ledger has yet to store the key"
         return (
@@ -183,14 +189,12 @@ class KeyGeneration:
         state, manifest = self._context.state, self._context.manifest
         if state.phase is not Phase.KEY_GENERATION:
             return
-        joint_key = state.get_joint_key()
-        confirmed_count = len(state.confirmed_servers)
-        if joint_key is not None and confirmed_count >= compute_opening_quorum(manifest):
-            is_due = confirmed_count == manifest.server_count or (
+        if (entry := create_opening_entry(state)) is not None:
+            is_due = len(state.confirmed_servers) == manifest.server_count or (
                 self._has_waited("opening", COMPLAINT_WINDOW_S)
                 and self._clock.get_time_until_opening_s() <= OPENING_LEAD_S
             )
-            yield StatementDraft(ElectionOpened(joint_key.public_key.encode()), is_due)
+            yield StatementDraft(entry, is_due)
 
     def _has_waited(self, step_name: str, delay_s: float) -> bool:
         """Return whether `delay_s` has passed since the first call with `step_name`."""

@@ -1,6 +1,6 @@
 """Verifies the clusters' signatures and proofs, which is nearly all of an audit's work."""
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from pathlib import Path
@@ -21,6 +21,8 @@ from ruvera.protocol.evidence import (
     verify_evidence,
 )
 
+# A worker process starts in about the time that this many ballots take to verify.
+MIN_BALLOTS_PER_PROCESS = 500
 _SUBTOTALS_PER_TASK = 16
 _decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)
 
@@ -35,16 +37,17 @@ class SubtotalEvidence(NamedTuple):
 
 
 def verify_all_evidence(
-    log: AmendmentLog, roll_path: Path, items: Iterator[SubtotalEvidence], max_process_count: int
-) -> Iterator[int]:
+    log: AmendmentLog, roll_path: Path, items: Iterator[SubtotalEvidence], ballot_count: int
+) -> Generator[int, None, None]:
     """Verify `items` in worker processes, and yield the ballot count of each verified batch.
 
+    `ballot_count`, an estimate of the total, determines the number of processes.
     When `items` yields a subtotal, `log` must hold exactly the amendments that precede it.
     """
     tasks = ((item, _select_amendments(log, item)) for item in items)
     batches = split_into_batches(tasks, _SUBTOTALS_PER_TASK)
     verify_batch = partial(_verify_batch, encode_manifest(log.manifest), roll_path)
-    return map_in_processes(verify_batch, batches, max_process_count)
+    return map_in_processes(verify_batch, batches, ballot_count // MIN_BALLOTS_PER_PROCESS)
 
 
 def _select_amendments(log: AmendmentLog, item: SubtotalEvidence) -> list[Amended]:
