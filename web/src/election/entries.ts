@@ -23,7 +23,8 @@ const Subtotal = defineRecordPrefix({
 const Entry = z.union([
   defineRecordPrefix({ tag: z.literal("recovered") }),
   defineRecordPrefix({
- tag: z.literal("election_opened"), electionKey: Bytes,
+    tag: z.literal("election_opened"),
+    electionKey: Bytes,
     statements: z.unknown(),
     trusteeSignatures: z.array(defineRecord({ trustee: Index, signature: Bytes })),
   }),

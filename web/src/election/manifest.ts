@@ -29,7 +29,9 @@ export const Manifest = z.object({
   quorum: Index,
   faultLimit: Index,
   servers: z.array(Server),
-  trustees: z.array(z.object({ name: z.string(), signingKey: Base64Bytes, exchangeKey: Base64Bytes })),
+  trustees: z.array(
+    z.object({ name: z.string(), signingKey: Base64Bytes, exchangeKey: Base64Bytes }),
+  ),
   /** The number of trustees whose shares open a deposit. */
   releaseThreshold: Index,
   /** The number of trustees who must sign the election key, or 0 if they hold no part of it. */
