@@ -13,7 +13,7 @@ from pathlib import Path
 
 from click.testing import CliRunner
 
-from ruvera.cli.main import cli
+from ruvera.cli.main import main
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import parse_code
@@ -32,14 +32,14 @@ TIMEOUT_S = 180
 
 def run_command(arguments, expected_exit_code=0, stdin=None):
     """Return the output of a command. None as `expected_exit_code` allows any."""
-    result = CliRunner().invoke(cli, arguments.split(), stdin, catch_exceptions=False)
+    result = CliRunner().invoke(main, arguments.split(), stdin, catch_exceptions=False)
     assert expected_exit_code in (None, result.exit_code), result.output
     return result.output
 
 
 def create_election(stack):
     Path("members.csv").write_text("member_id\n" + "".join(f"M{i}\n" for i in range(20)))
-    run_command("roll import members.csv --election election --codes codes.csv")
+    run_command("roll import members.csv --election election --codes codes.csv --expected-count 20")
     inventory = f'trustees = {list(TRUSTEES)}\nkey_holders = "servers and trustees"\n'
     for name in SERVERS:
         ports = [stack.enter_context(reserve_port(HOST)).getsockname()[1] for _ in range(2)]

@@ -41,6 +41,7 @@ class _ClusterOptions:
     directory: Path
     server_count: int
     trustee_count: int
+    has_trustee_key: bool
     voter_count: int
     option_count: int
     questions: tuple[Question, ...]
@@ -64,6 +65,7 @@ def manage_cluster() -> None:
     "--voters", "voter_count", type=support.ROLL_SIZE, default=100, help="Test codes to write."
 )
 @support.trustees_option
+@support.trustee_key_option
 @support.option_count_option
 @support.questions_option
 @click.option("--open-s", type=support.DELAY, default=0, help="Seconds until voting opens.")
@@ -148,6 +150,7 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
         options.option_count,
         questions=options.questions,
         trustee_count=options.trustee_count,
+        has_trustee_key=options.has_trustee_key,
     )
     async with cluster:
         _write_codes(cluster, options.voter_count)

@@ -18,6 +18,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 @click.command(context_settings={"show_default": True})
 @click.option("--servers", "server_count", type=support.SERVER_COUNT, help="Servers to start.")
 @support.trustees_option
+@support.trustee_key_option
 @click.option("--trace", "trace_path", type=EXISTING_FILE, required=True, help="trace.csv.")
 @support.questions_option
 @click.option("--faults", "faults_path", type=EXISTING_FILE, help="faults.csv.")
@@ -52,6 +53,7 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
 def run_simulation(
     server_count: int | None,
     trustee_count: int,
+    has_trustee_key: bool,
     trace_path: Path,
     questions: tuple[Question, ...],
     faults_path: Path | None,
@@ -72,11 +74,11 @@ def run_simulation(
     """
     if election_directory is not None:
         trustees_source = click.get_current_context().get_parameter_source("trustee_count")
-        has_trustees = trustees_source is not ParameterSource.DEFAULT
+        has_trustees = has_trustee_key or trustees_source is not ParameterSource.DEFAULT
         if server_count or has_trustees or faults_path or close_s or grace_s or roll_size:
             raise click.UsageError(
-                "--servers, --trustees, --faults, --close-s, --grace-s and --roll-size "
-                "cannot be used with --election"
+                "--servers, --trustees, --trustee-key, --faults, --close-s, --grace-s and "
+                "--roll-size cannot be used with --election"
             )
         shard_options = ShardOptions(
             election_directory=election_directory,
@@ -98,6 +100,7 @@ def run_simulation(
     options = SimulationOptions(
         server_count=server_count,
         trustee_count=trustee_count,
+        has_trustee_key=has_trustee_key,
         rows=read_trace(trace_path),
         questions=questions,
         output_directory=output_directory,

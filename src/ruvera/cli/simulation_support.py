@@ -77,6 +77,12 @@ trustees_option = click.option(
     default=DEFAULT_TRUSTEE_COUNT,
     help="Trustees, who count the ballots of members who find no cluster.",
 )
+trustee_key_option = click.option(
+    "--trustee-key",
+    "has_trustee_key",
+    is_flag=True,
+    help="Give the trustees a part of the election key. They confirm any turnout by themselves.",
+)
 grace_option = partial(
     click.option,
     "--grace-s",

@@ -77,6 +77,7 @@ def prepare_election(
     roll: Roll,
     questions: Sequence[Question],
     trustee_count: int,
+    has_trustee_key: bool = False,
 ) -> None:
     """Write the roll, fresh keys and the manifest template to an empty directory."""
     with stage_directory(prepared_directory) as directory:
@@ -87,6 +88,7 @@ def prepare_election(
             closes_at_s=1,
             roll_size=roll.size,
             roll_root=roll.root,
+            has_trustee_key=has_trustee_key,
             region_names=_REGION_NAMES[: 1 + max((item.region for item in addresses), default=0)],
             servers=tuple(_create_server(directory, *item) for item in enumerate(addresses)),
             trustees=tuple(_create_trustee(directory, index) for index in range(trustee_count)),

@@ -55,6 +55,7 @@ class LocalCluster:
         log_directory: Path | None = None,
         questions: Sequence[Question] = (),
         trustee_count: int = 0,
+        has_trustee_key: bool = False,
     ) -> None:
         self.directory = directory
         self.election_directory = directory / "election"
@@ -63,6 +64,7 @@ class LocalCluster:
         self._roll_size = roll_size
         self._questions = questions or (build_default_question(option_count),)
         self._seed = seed
+        self._has_trustee_key = has_trustee_key
         self._port_reservations = ExitStack()
         self.servers = [
             ServerProcess(
@@ -96,7 +98,12 @@ class LocalCluster:
             ]
             roll = derive_roll(self._seed, self._roll_size)
             prepare_election(
-                self._prepared_directory, addresses, roll, self._questions, len(self.trustees)
+                self._prepared_directory,
+                addresses,
+                roll,
+                self._questions,
+                len(self.trustees),
+                self._has_trustee_key,
             )
             self._log_directory.mkdir(parents=True, exist_ok=True)
             self._port_reservations = stack.pop_all()

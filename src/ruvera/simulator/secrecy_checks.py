@@ -36,7 +36,7 @@ def check_decryption_order(lines: Iterable[LedgerLine]) -> Iterator[Violation]:
     for line in lines:
         if line.type == "election_closed" and line.verdict["rejection"] is None:
             return
-        if line.type == "decryption_shared":
+        if line.type in ("decryption_shared", "trustee_decryption_shared"):
             yield Violation("P5", f"entry {line.index} is a decryption share before the close")
 
 

@@ -41,6 +41,7 @@ from ruvera.simulator.tasks import run_with_background
 from ruvera.simulator.worker_pool import WorkerPool
 from ruvera.simulator.workload import Fault, TraceRow
 
+_TRUSTEE_KEY_GENERATION_S = 4
 _MAX_STARTUP_ATTEMPTS = 4
 
 
@@ -59,6 +60,7 @@ class SimulationOptions:
     worker_count: int | None = None
     trustee_count: int = 0
     seed: int = 0
+    has_trustee_key: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -120,6 +122,7 @@ class Simulation:
                 questions=self._questions,
                 log_directory=output_directory / "logs",
                 trustee_count=options.trustee_count,
+                has_trustee_key=options.has_trustee_key,
             )
             async with (
                 cluster,
@@ -136,6 +139,8 @@ class Simulation:
         server_count, worker_count = self._options.server_count, self._worker_count
         client_count = worker_count + len(cluster.trustees)
         startup_s = estimate_startup_s(server_count, client_count, get_core_count()) + self._lead_s
+        if self._options.has_trustee_key:
+            startup_s += _TRUSTEE_KEY_GENERATION_S
         for _ in range(_MAX_STARTUP_ATTEMPTS):
             self._print_line(
                 f"Starting {server_count} servers and {len(cluster.trustees)} trustees. Voting "

@@ -12,6 +12,7 @@ from ruvera.errors import RuveraError
 from ruvera.serialization import Decoder
 from ruvera.server.storage import open_storage
 from ruvera.simulator.processes import watch_partition_commands
+from ruvera.simulator.trustee_holder import start_simulated_holder
 from ruvera.trustee.http_network import DEMAND_TIMEOUT_S, HttpNetwork
 from ruvera.trustee.process import run_trustee_process
 
@@ -39,6 +40,8 @@ def main() -> None:
     election_directory, key_directory, data_directory = map(Path, sys.argv[1:4])
     try:
         manifest = load_manifest(election_directory)
+        if manifest.has_trustee_key:
+            start_simulated_holder(manifest, key_directory, data_directory)
         run_trustee_process(
             manifest,
             election_directory,

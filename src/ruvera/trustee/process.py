@@ -134,7 +134,7 @@ def read_turnout_report(manifest: Manifest, data_directory: Path) -> TurnoutRepo
         raise InputError(
             f"{path} is not a trustee's status file; give the --data of `ruvera trustee run`"
         ) from error
-    if status.key is None or status.key.turnout is None:
+    if status.key is None or status.key.turnout is None or status.mirror.is_stopped:
         raise InputError(
             "no turnout waits for your confirmation. `ruvera trustee run` last reported: "
             f"{describe_trustee_status(status, manifest)}"
