@@ -147,6 +147,20 @@ def test_static_files_prove_each_key_and_receipt(tmp_path, monkeypatch):
     assert counted_voters == [*range(10), 12]
 
 
+@pytest.mark.parametrize(
+    ("delay_s", "expected"),
+    [(None, "latest end is unknown"), (5, None), (25, "certainly ended by")],
+)
+def test_page_states_what_the_clocks_left_uncertain(record_path, delay_s, expected):
+    certificate = verify_record(record_path).certificate
+    max_end_s = delay_s and certificate.grace_ended_at_s + delay_s
+    outages = [CertifiedOutage(60, 150, is_uncertain=True)]
+    write_certificate(replace(certificate, max_grace_end_s=max_end_s, outages=outages), record_path)
+    page = read_page(record_path / "certificate.html")
+    assert "(0:01:30), or part of that time" in page
+    assert expected in page if expected else "no earlier than stated" not in page
+
+
 def test_page_states_the_incidents_and_keeps_text_as_text(record_path):
     certificate = verify_record(record_path).certificate
     certificate = replace(

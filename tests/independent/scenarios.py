@@ -315,6 +315,19 @@ async def kill_all_across_close(election):
     await election.start_servers(election.servers[2:])
 
 
+@register_scenario(server_count=5, casts_per_s=5, close_s=150, grace_s=30, load_s=15)
+async def restart_with_two_slow_clocks(election):
+    """One server stays down until the result, so the two right clocks are no majority."""
+    await election.sleep_until(25)
+    await election.kill_all_servers()
+    for server in election.servers[:2]:
+        server.update_settings(clock_offset_s=-25)
+    await election.sleep_until(110)
+    await election.start_servers(election.servers[:4])
+    await election.wait_for_json(election.servers[3], "/v1/result")
+    await election.start_servers(election.servers[4:])
+
+
 @register_scenario(server_count=5, casts_per_s=5, grace_s=30)
 async def pause_all_across_close(election):
     """Every process stops for longer than the grace, and two clocks are wrong afterwards."""

@@ -130,10 +130,10 @@ def generate_corruptions(history):
     yield "rollback_reports", "no quorum", append_row(report)
     yield "rollback_reports", "certificate", append_row(report)
     yield "rollback_reports", "awaited", replace(history, ledgers={0: [report, *record.rows]})
-    late_tick = append_row(encode_row("voting_ticked", b"", 1000, []))
+    late_tick = append_row(encode_row("voting_ticked", b"", 1000, True, []))
     yield "voting_ticks", "0 signers", late_tick
     yield "voting_ticks", "no server ran", late_tick
-    false_outage = {"outages": [{"started_at_s": 0, "ended_at_s": 30}]}
+    false_outage = {"outages": [{"started_at_s": 0, "ended_at_s": 30, "is_uncertain": False}]}
     yield "voting_ticks", "the certificate lists", replace(history, certificate=false_outage)
     rows = [row for row in record.rows if b"voting_ticked" not in row[0]]
     yield "voting_ticks", "was cast and saved", replace(history, ledgers={0: rows})

@@ -17,32 +17,40 @@ LIVE_SLACK_S = 5
 
 def check_voting_ticks(history, record):
     """An interval has a tick only if the ledger had a quorum, and always if it saved a ballot."""
-    opens_at_s, indexes = record.manifest["opens_at_s"], set()
+    opens_at_s, indexes, uncertain_indexes = record.manifest["opens_at_s"], set(), set()
     times_s = [
         item.time_s for item, body in list_bodies(history, "/v1/status") if body["has_quorum"]
     ]
     times_s += history.earlier_live_times_s
     for entry in record.list_accepted("voting_ticked"):
-        indexes.add(index := entry.fields[1])
-        if (count := record.count_statement_signers(entry)) <= 2 * record.fault_limit:
+        _, index, is_certain, _ = entry.fields
+        (indexes if is_certain else uncertain_indexes).add(index)
+        count = record.count_statement_signers(entry)
+        if count <= (1 + is_certain) * record.fault_limit:
             yield f"entry {entry.index} has {count} signers"
+        if not is_certain:
+            continue
         middle_s = opens_at_s + (index + 0.5) * INTERVAL_S
         if all(abs(time_s - middle_s) > INTERVAL_S / 2 + LIVE_SLACK_S for time_s in times_s):
             yield f"no server ran in interval {index}, which has a tick"
+    stop = max(indexes | uncertain_indexes, default=-1) + 1
+    runs = [range(a + 1, b) for a, b in pairwise([-1, *sorted(indexes), stop]) if b > a + 1]
+    uncertain_runs = [run for run in runs if uncertain_indexes.intersection(run)]
+    possible_indexes = indexes.union(*uncertain_runs)
     for cast in history.casts:
         if cast.reason == "saved":
             first, last = (int(s - opens_at_s) // INTERVAL_S for s in (cast.cast_s, cast.ended_s))
-            if indexes.isdisjoint(range(first, last + 1)):
+            is_after_uncertain_tick = last >= stop and stop - 1 not in indexes and uncertain_runs
+            if possible_indexes.isdisjoint(range(first, last + 1)) and not is_after_uncertain_tick:
                 yield f"the ballot of voter {cast.voter_index} was cast and saved in an outage"
     ends_s = [entry.fields[0] / 1000 for entry in record.list_accepted("grace_ended")]
     expected_outages = [
-        (start_s, opens_at_s + index * INTERVAL_S)
-        for previous, index in pairwise([-1, *sorted(indexes)])
-        if index > previous + 1
-        and (start_s := opens_at_s + (previous + 1) * INTERVAL_S) < min(ends_s, default=inf)
+        (start_s, opens_at_s + run.stop * INTERVAL_S, run in uncertain_runs)
+        for run in runs
+        if (start_s := opens_at_s + run.start * INTERVAL_S) < min(ends_s, default=inf)
     ]
     outages = [
-        (item["started_at_s"], item["ended_at_s"])
+        (item["started_at_s"], item["ended_at_s"], item["is_uncertain"])
         for item in history.certificate.get("outages", ())
     ]
     if outages != expected_outages:
@@ -80,7 +88,7 @@ def compute_pause_s(ticks, grace_ms):
     return min(max(pause_s for ms, pause_s in pairs if ms <= grace_ms), MAX_PAUSE_S)
 
 
-def check_grace_ticks(_history, record):
+def check_grace_ticks(history, record):
     """A majority signs each tick of the grace, and the grace ends when those ticks say."""
     ticks, grace_s = record.list_accepted("grace_ticked"), record.manifest["grace_s"]
     for entry in ticks:
@@ -91,6 +99,15 @@ def check_grace_ticks(_history, record):
     for entry in record.list_accepted("grace_ended"):
         if entry.fields[0] != end_ms:
             yield f"the grace ended at {entry.fields[0]} ms, and the ticks give {end_ms}"
+    for entry in record.list_accepted("grace_end_bounded"):
+        if (count := record.count_statement_signers(entry)) <= record.fault_limit:
+            yield f"entry {entry.index} has {count} signers"
+        if any(
+            item.time_s > entry.fields[1] / 1000 + LIVE_SLACK_S and body["remaining_grace_s"]
+            for item, body in list_bodies(history, "/v1/status")
+            if body["has_quorum"]
+        ):
+            yield f"a server had grace left after {entry.fields[1]} ms"
 
 
 TIME_CHECKS = (check_voting_ticks, check_grace_ticks)

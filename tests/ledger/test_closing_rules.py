@@ -9,6 +9,7 @@ from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import (
     ElectionClosed,
+    GraceEndBounded,
     GraceEnded,
     GraceStarted,
     Rejection,
@@ -142,6 +143,28 @@ def test_grace_tick_cannot_be_forged_or_replayed(ledger):
 def test_voting_tick_needs_2f_plus_1_statements_and_counts_once(ledger):
     check_quorum(ledger, VotingTicked(b"", 7), 3)
     assert get_rejection(ledger, VotingTicked(b"", 7)) == Rejection.DUPLICATE
+
+
+def test_uncertain_tick_marks_an_outage_and_does_not_shorten_it(ledger):
+    ledger.tick_voting(0, 2, 6)
+    check_quorum(ledger, VotingTicked(b"", 4, is_certain=False), 2)
+    for index, expected in ((4, Rejection.DUPLICATE), (6, Rejection.DUPLICATE), (8, None)):
+        assert get_rejection(ledger, VotingTicked(b"", index, is_certain=False)) == expected
+    ticks = ledger.state.voting_ticks
+    assert ticks.list_outages() == [(130, 160), (190, 280), (310, 370)]
+    assert ticks.list_gaps() == [(130, 160), (190, 220), (250, 280), (310, 340)]
+    ledger.tick_voting(4, 8)
+    assert ledger.state.voting_ticks.list_outages() == ticks.list_gaps()
+
+
+def test_end_of_the_grace_is_bounded_once_and_only_after_its_entry(ledger):
+    bound = GraceEndBounded(b"", 1_305_000)
+    assert get_rejection(ledger, bound) == Rejection.WRONG_PHASE
+    ledger.end_grace()
+    assert get_rejection(ledger, replace(bound, recovery_digest=bytes(32))) == Rejection.WRONG_PHASE
+    check_quorum(ledger, bound, 2)
+    assert get_rejection(ledger, GraceEndBounded(b"", 1_310_000)) == Rejection.DUPLICATE
+    assert ledger.state.max_grace_end_s == 1305
 
 
 def test_no_tick_counts_from_before_a_recovery_or_until_voting_resumes(ledger):

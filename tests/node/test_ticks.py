@@ -17,12 +17,6 @@ from tests.simulation.world import START_WALL_TIME_S
 from tests.support.ledgers import add_statements
 
 TOLERANCE_S = 4
-K218 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K218: two slow clocks of four date ticks early"
-)
-K226 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K226: two clocks face two, and none knows the fifth"
-)
 
 
 @pytest.fixture(params=[2, ticks.VOTING_TICK_INTERVAL_S])
@@ -32,22 +26,26 @@ def resolution_s(request, monkeypatch):
     monkeypatch.setattr("ruvera.node.lifecycle.clock.VOTING_TICK_INTERVAL_S", request.param)
 
 
+def convert_ranges(ranges):
+    return [[time_s - START_WALL_TIME_S for time_s in item] for item in ranges]
+
+
 def list_outages(ceremony):
-    outages = ceremony.wait_for_leader().state.voting_ticks.list_outages()
-    return [[time_s - START_WALL_TIME_S for time_s in outage] for outage in outages]
+    return convert_ranges(ceremony.wait_for_leader().state.voting_ticks.list_outages())
 
 
-def check_outages(ceremony, *true_outages, until_s=inf, clock_error_s=0):
-    """Require no false outage before `until_s`, and each true one to within the resolution.
+def check_outages(ceremony, *true_outages, until_s=inf):
+    """Require no false gap before `until_s`, and each true outage to within the resolution.
 
-    If the right clocks that run are no majority, an outage may end `clock_error_s` earlier.
+    An outage that is no gap has an uncertain tick, and the certificate says so.
     """
-    outages = [item for item in list_outages(ceremony) if item[0] < until_s]
+    outages = list_outages(ceremony)
+    gaps = convert_ranges(ceremony.wait_for_leader().state.voting_ticks.list_gaps())
     margin_s = ticks.VOTING_TICK_INTERVAL_S + 2
-    for start_s, end_s in outages:
+    for start_s, end_s in (item for item in gaps if item[0] < until_s):
         assert any(a - TOLERANCE_S <= start_s and end_s <= b + TOLERANCE_S for a, b in true_outages)
     for start_s, end_s in true_outages:
-        max_start_s, min_end_s = start_s + margin_s, end_s - margin_s - clock_error_s
+        max_start_s, min_end_s = start_s + margin_s, end_s - margin_s
         if max_start_s < min_end_s:
             assert any(a <= max_start_s and min_end_s <= b for a, b in outages)
 
@@ -73,7 +71,8 @@ def deny_downtime(host):
 
     def get_used_grace_s():
         index = state.voting_ticks.get_interval_index(time.get_time_s())
-        ticker._live_intervals.extend(range(max(index - 31, 0), index + 1))
+        ticker._intervals.last_index = index
+        ticker._intervals.indexes_by_certainty[True].extend(range(max(index - 31, 0), index + 1))
         return max(time.get_time_s() - state.closes_at_s, 0.0)
 
     ticker.get_used_grace_s = get_used_grace_s
@@ -260,12 +259,11 @@ def test_outage_is_recorded_before_the_clocks_agree(server_count, running_count,
 
 
 @pytest.mark.parametrize(
-    ("server_count", "running_count", "clock_offset_s", "clock_error_s"),
-    [(8, 0, -3600, 0), (8, 1, -60, 0), (5, 1, -60, 60), pytest.param(5, 1, -60, 0, marks=K218)],
+    ("server_count", "running_count", "clock_offset_s"), [(8, 0, -3600), (8, 1, -60), (5, 1, -60)]
 )
 @pytest.mark.usefixtures("resolution_s")
 def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
-    server_count, running_count, clock_offset_s, clock_error_s
+    server_count, running_count, clock_offset_s
 ):
     ceremony = Ceremony(server_count, open_s=20, close_s=60, grace_s=60)
     ceremony.run_until_time(50)
@@ -288,9 +286,7 @@ def test_short_outages_before_the_clocks_agree_do_not_evict_the_long_one(
     for host in ceremony.hosts:
         host.clock_offset_s = 0
     live_s += measure_live_time_s(ceremony, 10)
-    check_outages(
-        ceremony, expected_outage, until_s=expected_outage[1], clock_error_s=clock_error_s
-    )
+    check_outages(ceremony, expected_outage, until_s=expected_outage[1])
     for server in ceremony.world.list_programs():
         assert server.clock.get_remaining_grace_s() == pytest.approx(60 - live_s, abs=4)
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
@@ -548,12 +544,7 @@ def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause
 
 
 @pytest.mark.usefixtures("resolution_s")
-def test_restarted_servers_that_trust_their_slow_clocks_shorten_the_record_by_at_most_their_error():
-    check_outages(run_outages_with_two_slow_clocks(-20), (50, 122), until_s=200, clock_error_s=20)
-
-
-@pytest.mark.parametrize("resolution_s", [2, pytest.param(30, marks=K218)], indirect=True)
-def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_outage(resolution_s):
+def test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_outage():
     check_outages(run_outages_with_two_slow_clocks(-20), (50, 122), until_s=200)
 
 
@@ -632,7 +623,7 @@ def test_servers_that_boot_with_fast_clocks_use_none_of_the_grace(restarted_coun
     check_outages(ceremony, (20, 37))
 
 
-@pytest.mark.parametrize("restarted_count", [2, pytest.param(4, marks=K226)])
+@pytest.mark.parametrize("restarted_count", [2, 4])
 def test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm(restarted_count):
     for server in restart_with_two_fast_clocks(restarted_count).world.list_programs():
         assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)

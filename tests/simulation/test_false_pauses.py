@@ -139,16 +139,63 @@ def test_leader_cannot_pause_the_grace_of_servers_that_admit_voters():
         wait_until_grace_ends(election, EXTENSION_WINDOW_S)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K29: a malicious leader gets one false pause"
-)
-def test_leader_cannot_move_the_certified_end_while_servers_admit_voters():
+def measure_last_admission_s(election):
+    """Run until the result, and return the last Unix time at which an honest server admitted."""
+    world, last_admission_s = election.world, None
+    for _ in range(10 * (GRACE_S + 2 * EXTENSION_WINDOW_S)):
+        if election.get_state().counts is not None:
+            return last_admission_s
+        if not all(node.clock.has_grace_expired() for node in election.list_honest_nodes()):
+            last_admission_s = world.wall_time_origin_s + world.now_s
+        world.run_for(0.1)
+    raise AssertionError("the election has no result")
+
+
+def test_leader_moves_the_certified_end_only_by_the_time_in_which_no_quorum_was_live():
+    """The omitted servers cannot tell this from an outage, which must pause the grace."""
     with ScriptedElection(SERVER_COUNT) as election:
         start_grace(election, lambda elapsed_s: elapsed_s < 10)
-        overstate_pauses(election, lambda _: 10_000)
-        wait_until_grace_ends(election, GRACE_S + EXTENSION_WINDOW_S)
+        overstate_pauses(election, lambda _: 3_600_000)
+        last_admission_s = measure_last_admission_s(election)
         state = election.get_state()
-        assert state.grace_ended_at_s == state.closes_at_s + GRACE_S
+        assert 0 <= state.grace_ended_at_s - state.closes_at_s - GRACE_S <= 10 + FAILURE_DETECTION_S
+        assert state.grace_ended_at_s - 2 <= last_admission_s <= state.max_grace_end_s
+
+
+def test_leader_cannot_keep_a_longer_grace_off_the_certificate():
+    """It keeps the statements of the live servers until the omitted ones have used their grace."""
+    with ScriptedElection(SERVER_COUNT) as election:
+        election.wait_until_open()
+        election.schedule_close(1)
+        world, exchange = (
+            election.world,
+            election.world.hosts[FIRST_LEADER].program.lifecycle.exchange,
+        )
+        world.run_for(1 + GRACE_S - 6)
+        start_s, kept_payloads = world.now_s, []
+
+        def list_live_servers(receiver):
+            is_omitted = receiver in OMITTED_SERVERS[1:] and world.now_s < start_s + 10
+            return [index for index in range(SERVER_COUNT) if index != receiver or not is_omitted]
+
+        def keep_payloads(_now_s):
+            payloads = [item.payload for item in exchange._collections.values() if item.payload]
+            kept_payloads.extend(item for item in payloads if item not in kept_payloads)
+
+        falsify_rounds(election, list_live_servers)
+        exchange._retry_collections = keep_payloads
+        submit, election.context.replica.submit = election.context.replica.submit, lambda *_: None
+
+        def release_payloads():
+            election.context.replica.submit = submit
+            del exchange._retry_collections
+            for payload in kept_payloads:
+                submit(payload)
+
+        world.schedule(6 + 8, release_payloads)
+        last_admission_s = measure_last_admission_s(election)
+        state = election.get_state()
+        assert state.grace_ended_at_s + 5 < last_admission_s <= state.max_grace_end_s
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])

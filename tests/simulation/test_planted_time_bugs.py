@@ -1,10 +1,8 @@
 """The time monitor can fail: one scenario passes on the product and fails with each planted bug."""
 
-from collections import deque
-
 import pytest
 
-from ruvera.node.lifecycle import ticker
+from ruvera.node.lifecycle import live_intervals, ticker
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.majority_time import MajorityTime
 from ruvera.node.lifecycle.statements import StatementBatch
@@ -34,7 +32,7 @@ def date_ticks_by_the_fastest_clock(monkeypatch):
 
 
 def forget_withheld_ticks(monkeypatch):
-    monkeypatch.setattr(ticker, "deque", lambda maxlen: deque(maxlen=1))
+    monkeypatch.setattr(live_intervals, "MAX_PENDING_TICK_COUNT", 1)
 
 
 def admit_until_the_ticks_end_the_grace(monkeypatch):

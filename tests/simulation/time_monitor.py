@@ -51,7 +51,7 @@ class TimeMonitor:
         ]
         live_times_s = [time_s for time_s, processes in self._samples if processes]
         for entry in entries:
-            if isinstance(entry, VotingTicked):
+            if isinstance(entry, VotingTicked) and entry.is_certain:
                 start_s = state.manifest.opens_at_s + entry.interval_index * PROMISED_RESOLUTION_S
                 end_s = start_s + PROMISED_RESOLUTION_S
                 if not any(start_s - TOLERANCE_S <= t <= end_s + TOLERANCE_S for t in live_times_s):
@@ -69,7 +69,9 @@ class TimeMonitor:
         if election.ledger.recoveries:
             return
         survivors = {id(self._processes.get(node)) for node in election.list_honest_nodes()}
-        for start_s, end_s in state.voting_ticks.list_outages():
+        ticks = state.voting_ticks
+        # The others are certified as uncertain.
+        for start_s, end_s in set(ticks.list_outages()).intersection(ticks.list_gaps()):
             # A server measures its time periodically, so it can miss a single instant.
             for (time_s, processes), (next_s, next_processes) in pairwise(self._samples):
                 is_inside = start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S

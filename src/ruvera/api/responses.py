@@ -137,6 +137,7 @@ class StatusResponse(Struct, frozen=True):
     refresh_after_s: float = MIN_REFRESH_INTERVAL_S
     quorum: int | None = None
     election_time_s: UnixSeconds | None = None
+    max_grace_end_s: UnixSeconds | None = None
     is_officer_waived: bool = False
     rollback_count: int | None = None
     deposits: DepositStatus | None = None
@@ -175,6 +176,7 @@ class ResultResponse(ElectionResult, frozen=True):
     """GET /v1/result. An election that closed under release 0.2.0 or earlier had no grace."""
 
     grace_ended_at_s: UnixSeconds | None = None
+    max_grace_end_s: UnixSeconds | None = None
     grace_ballot_count: int = 0
     rollback_count: int = 0
     uncounted_deposit_count: int = 0

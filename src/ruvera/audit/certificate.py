@@ -35,10 +35,14 @@ class CertifiedAmendment(msgspec.Struct, frozen=True):
 
 
 class CertifiedOutage(msgspec.Struct, frozen=True):
-    """A period without a tick. The outage lasted up to `outage_resolution_s` longer at each end."""
+    """A period without a tick. The outage lasted up to `outage_resolution_s` longer at each end.
+
+    If `is_uncertain`, the clocks disagreed, and the ledger may have been live in any part of it.
+    """
 
     started_at_s: float
     ended_at_s: float
+    is_uncertain: bool = False
 
 
 class CertifiedRecovery(msgspec.Struct, frozen=True):
@@ -67,6 +71,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """What a verified record establishes. Times are Unix seconds; digests are hexadecimal.
 
     `grace_ended_at_s` is None for a ledger of version 1, which records no grace and no outage.
+    It is a lower bound, and `max_grace_end_s` the upper one, or None if that is unknown.
     `questions` are the manifest's, with their rules. `ledger_size` and `ledger_root` end at the
     entry that completes the decryption, since the ledger grows until the servers stop.
     `is_officer_waived` means that voting never resumed after a recovery. `rollbacks` alone
@@ -87,6 +92,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     closes_at_s: float
     grace_s: float
     grace_ended_at_s: float | None
+    max_grace_end_s: float | None = None
     grace_ballot_count: int
     roll_size: int
     amendment_counts: dict[AmendmentKind, int]
@@ -114,15 +120,16 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
 def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCertificate:
     """Return the certificate of the finished `replay` and its verified `result`."""
     state, ledger_size = replay.state, replay.size_at_result
-    manifest = state.manifest
+    manifest, gaps = state.manifest, set(state.voting_ticks.list_gaps())
     return ResultCertificate(
         **describe_common_fields(state.amendments, state.amendment_indexes),
         result=result,
         unverified_subtotals=replay.unverified_subtotals,
         grace_ended_at_s=state.grace_ended_at_s,
+        max_grace_end_s=state.max_grace_end_s,
         grace_ballot_count=state.grace_ballot_count,
         outages=[
-            CertifiedOutage(*outage)
+            CertifiedOutage(*outage, is_uncertain=outage not in gaps)
             for outage in state.voting_ticks.list_outages()
             if outage.started_at_s < state.compute_grace_end_s()
         ],

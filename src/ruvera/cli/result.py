@@ -9,17 +9,16 @@ from ruvera.api.responses import ResultResponse
 from ruvera.cli.api_query import server_option
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
-    format_time,
     json_option,
     manifest_option,
     print_json,
     print_line,
 )
+from ruvera.cli.grace_output import format_grace_end
 from ruvera.cli.result_output import print_question_results
 from ruvera.client.api import ApiClient, ApiError, verify_result
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError, VerificationError
-from ruvera.text.time_format import load_time_zone
 
 
 @click.command()
@@ -52,7 +51,7 @@ def show_result(
     if result.uncounted_deposit_count:
         print_line(f"Deposited ballots that were not counted: {result.uncounted_deposit_count:,}")
     if result.grace_ended_at_s is not None:
-        end = format_time(result.grace_ended_at_s, load_time_zone(manifest.time_zone))
+        end = format_grace_end(result.grace_ended_at_s, result.max_grace_end_s, manifest.time_zone)
         print_line(f"Grace: ended {end}")
         print_line(f"Ballots in groups formed after the closing time: {result.grace_ballot_count}")
 

@@ -22,6 +22,7 @@ from ruvera.cli.client_support import (
     print_json,
     print_line,
 )
+from ruvera.cli.grace_output import format_grace_end
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
@@ -78,7 +79,7 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     if status.is_ready and not status.has_quorum and status.phase != "decrypted":
         print_line("Stale:    without a quorum, phase, closing time and turnout may be out of date")
     if status.grace_ended_at_s is not None:
-        end = format_time(status.grace_ended_at_s, zone)
+        end = format_grace_end(status.grace_ended_at_s, status.max_grace_end_s, manifest.time_zone)
         print_line(
             f"Grace:    ended {end}, with {format_count(status.grace_ballot_count or 0, 'ballot')}"
         )

@@ -207,10 +207,14 @@ class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
 
 
 class VotingTicked(Record, frozen=True, tag="voting_ticked"):
-    """Statements that the ledger was live in the `interval_index`-th 30 s after the opening."""
+    """Statements that the ledger was live in the `interval_index`-th 30 s after the opening.
+
+    Unless `is_certain`, it was live at a time that may be in this interval or after it.
+    """
 
     recovery_digest: bytes
     interval_index: Index
+    is_certain: bool = True
     statements: Statements = ()
 
 
@@ -238,6 +242,14 @@ class GraceEnded(Record, frozen=True, tag="grace_ended"):
     """A majority's statements that `ended_at_ms` has passed. No cluster opens after it."""
 
     ended_at_ms: UnixMs
+    statements: Statements = ()
+
+
+class GraceEndBounded(Record, frozen=True, tag="grace_end_bounded"):
+    """`f + 1` statements that GraceEnded was committed before `max_end_ms`."""
+
+    recovery_digest: bytes
+    max_end_ms: UnixMs
     statements: Statements = ()
 
 
@@ -284,6 +296,7 @@ Entry = (
     | GraceStarted
     | GraceTicked
     | GraceEnded
+    | GraceEndBounded
     | ElectionClosed
     | DecryptionShared
     | DepositEntry
@@ -299,6 +312,7 @@ JointEntry = (
     | GraceStarted
     | GraceTicked
     | GraceEnded
+    | GraceEndBounded
     | OfficerWaived
     | ElectionClosed
     | SetOpened

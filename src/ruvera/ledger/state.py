@@ -44,6 +44,7 @@ from ruvera.election.entries import (
     ElectionOpened,
     Entry,
     ExposureProved,
+    GraceEndBounded,
     GraceEnded,
     GraceStarted,
     GraceTicked,
@@ -215,7 +216,9 @@ class ElectionState:
         self.grace_ticks = GraceTicks()
         self.grace_started_index: int | None = None
         self.grace_ended_index: int | None = None
+        # The lower and the upper bound of the Unix time at which the grace ended.
         self.grace_ended_at_s: float | None = None
+        self.max_grace_end_s: float | None = None
         # The counted ballots of the clusters that opened in the grace.
         self.grace_ballot_count = 0
         self._grace_clusters: set[bytes] = set()
@@ -435,7 +438,9 @@ class ElectionState:
             elif type(entry) is SubtotalCommitted:
                 self._count_subtotal(entry)
             elif type(entry) is VotingTicked:
-                self.voting_ticks = self.voting_ticks.add_tick(entry.interval_index)
+                self.voting_ticks = self.voting_ticks.add_tick(
+                    entry.interval_index, entry.is_certain
+                )
             elif type(entry) is GraceTicked:
                 self.grace_ticks = self.grace_ticks.add_tick(entry)
             elif isinstance(entry, DepositEntry):
@@ -532,6 +537,8 @@ class ElectionState:
                 self._apply_amendment(entry)
             case GraceStarted():
                 self.grace_started_index = self.size
+            case GraceEndBounded():
+                self.max_grace_end_s = entry.max_end_ms / 1000
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
                 self.unconfirmed_recovery = None

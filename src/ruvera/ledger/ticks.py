@@ -1,7 +1,8 @@
 """The time in which the ledger was live, as its ticks record it.
 
 The time from `opens_at_s` on is divided into intervals, and each one in which the ledger is live
-gets a VotingTicked entry. The intervals without one are the outages. In the grace, GraceTicked
+gets a VotingTicked entry. The intervals without one are the outages. An uncertain tick marks an
+outage that may include live time, which the clocks could not date. In the grace, GraceTicked
 entries also count the live seconds, so an outage pauses the grace by adding none.
 """
 
@@ -20,6 +21,8 @@ GRACE_TICK_INTERVAL_MS = 2000
 # A change of leader is shorter, and so is the error of a clock reading.
 MIN_PAUSE_S = 2
 MAX_GRACE_PAUSE_S = 3600
+# The upper bound of the grace's end is a multiple of this after the end that the ticks give.
+GRACE_END_RESOLUTION_S = 5
 
 
 class TimeRange(NamedTuple):
@@ -31,10 +34,14 @@ class TimeRange(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class VotingTicks:
-    """`live_ranges` are the sorted, disjoint unions of the intervals that have a tick."""
+    """`live_ranges` are the sorted, disjoint unions of the intervals that have a certain tick.
+
+    `ticked_ranges` are those of the intervals that have a tick of either kind.
+    """
 
     opens_at_s: float
     live_ranges: tuple[range, ...] = ()
+    ticked_ranges: tuple[range, ...] = ()
 
     def get_interval_index(self, time_s: float) -> int:
         """Return the index of the interval with the Unix time `time_s`."""
@@ -45,29 +52,47 @@ class VotingTicks:
         ranges = (item for item in reversed(self.live_ranges) if len(item) > 2 or item.start == 0)
         return next((self._get_start_s(item[-1]) for item in ranges), 0.0)
 
-    def has_tick(self, interval_index: int) -> bool:
-        """Return whether the interval has a tick."""
-        return any(interval_index in item for item in reversed(self.live_ranges))
+    def has_tick(self, interval_index: int, is_certain: bool = True) -> bool:
+        """Return whether the interval has a certain tick or, unless `is_certain`, any tick."""
+        ranges = self.live_ranges if is_certain else self.ticked_ranges
+        return any(interval_index in item for item in reversed(ranges))
 
-    def add_tick(self, interval_index: int) -> "VotingTicks":
-        """Return a copy with a tick for the interval, which must have none yet."""
-        index = interval_index
-        start = next((item.start for item in self.live_ranges if item.stop == index), index)
-        stop = next((item.stop for item in self.live_ranges if item.start == index + 1), index + 1)
-        earlier = [item for item in self.live_ranges if item.stop < start]
-        later = [item for item in self.live_ranges if item.start > stop]
-        return replace(self, live_ranges=(*earlier, range(start, stop), *later))
+    def add_tick(self, interval_index: int, is_certain: bool = True) -> "VotingTicks":
+        """Return a copy with a tick for the interval."""
+        live_ranges = self.live_ranges
+        return replace(
+            self,
+            live_ranges=_add_index(live_ranges, interval_index) if is_certain else live_ranges,
+            ticked_ranges=_add_index(self.ticked_ranges, interval_index),
+        )
 
     def list_outages(self) -> list[TimeRange]:
-        """Return the sorted unions of the intervals that lack a tick and precede one."""
+        """Return the sorted unions of the intervals without a certain tick, up to the last tick."""
+        stop = self.ticked_ranges[-1].stop if self.ticked_ranges else 0
+        return self._list_times_between((*self.live_ranges, range(stop, stop)))
+
+    def list_gaps(self) -> list[TimeRange]:
+        """Return the sorted unions of the intervals that lack any tick and precede one."""
+        return self._list_times_between(self.ticked_ranges)
+
+    def _list_times_between(self, ranges: Iterable[range]) -> list[TimeRange]:
         return [
             TimeRange(self._get_start_s(before.stop), self._get_start_s(after.start))
-            for before, after in pairwise((range(0), *self.live_ranges))
+            for before, after in pairwise((range(0), *ranges))
             if before.stop < after.start
         ]
 
     def _get_start_s(self, interval_index: int) -> float:
         return self.opens_at_s + interval_index * VOTING_TICK_INTERVAL_S
+
+
+def _add_index(ranges: tuple[range, ...], index: int) -> tuple[range, ...]:
+    """Return the sorted, disjoint unions of `ranges` and `index`."""
+    earlier = [item for item in ranges if item.stop < index]
+    later = [item for item in ranges if item.start > index + 1]
+    merged = [range(index, index + 1), *ranges[len(earlier) : len(ranges) - len(later)]]
+    union = range(min(item.start for item in merged), max(item.stop for item in merged))
+    return (*earlier, union, *later)
 
 
 class _PauseTotal(NamedTuple):

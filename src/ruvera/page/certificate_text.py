@@ -10,6 +10,7 @@ from babel.numbers import format_decimal, format_percent
 from ruvera.audit.certificate import CertifiedOutage, ResultCertificate
 from ruvera.election.operators import OperatorPowers
 from ruvera.election.percentages import compute_turnout_percentage
+from ruvera.ledger.ticks import GRACE_END_RESOLUTION_S
 from ruvera.page.result_messages import Message
 from ruvera.page.translation import Translation, format_message
 from ruvera.text.time_format import format_time, load_time_zone
@@ -114,6 +115,8 @@ class CertificateText:
             if certificate.outage_resolution_s and round(pause_s) > 0:
                 duration = str(timedelta(seconds=round(pause_s)))
                 grace.insert(1, translate("certificate.grace.pause", duration=duration))
+            if certificate.outage_resolution_s:
+                grace[1:1] = self._describe_max_grace_end(certificate.grace_ended_at_s)
         if seconds := certificate.outage_resolution_s:
             outages.append(translate("certificate.outage.resolution", seconds=seconds))
         lines_by_key = {
@@ -195,9 +198,17 @@ class CertificateText:
             lines.append(self.translate(f"certificate.operators.{key}", names=text))
         return lines
 
+    def _describe_max_grace_end(self, min_end_s: float) -> list[str]:
+        max_end_s = self.certificate.max_grace_end_s
+        if max_end_s is None:
+            return [self.translate("certificate.grace.unknown_end")]
+        if round(max_end_s - min_end_s) <= GRACE_END_RESOLUTION_S:
+            return []
+        return [self.translate("certificate.grace.max_end", time=self._format_time(max_end_s))]
+
     def _describe_outage(self, outage: CertifiedOutage) -> str:
         return self.translate(
-            "certificate.outage",
+            "certificate.outage.uncertain" if outage.is_uncertain else "certificate.outage",
             start=self._format_time(outage.started_at_s),
             end=self._format_time(outage.ended_at_s),
             duration=str(timedelta(seconds=round(outage.ended_at_s - outage.started_at_s))),

@@ -218,6 +218,7 @@ class _Handlers:
         response = ResultResponse(
             **msgspec.structs.asdict(result),
             grace_ended_at_s=state.grace_ended_at_s,
+            max_grace_end_s=state.max_grace_end_s,
             grace_ballot_count=state.grace_ballot_count,
             rollback_count=len(state.rollbacks),
             uncounted_deposit_count=state.deposits.uncounted_count,

@@ -99,6 +99,7 @@ class StatusBuilder:
             period=clock.period.value,
             remaining_grace_s=clock.get_remaining_grace_s(),
             grace_ended_at_s=state.grace_ended_at_s,
+            max_grace_end_s=state.max_grace_end_s,
             grace_ballot_count=state.grace_ballot_count,
             electorate_size=state.amendments.member_count,
             amendment_counts={kind.value: count for kind, count in state.amendments.counts.items()},
@@ -186,6 +187,13 @@ class StatusBuilder:
         if 0 < live_count <= quorum and self._context.state.phase is not Phase.DECRYPTED:
             message = f"{live_count} servers are live and {quorum} are required, so restart none"
             yield Condition("no_margin", message, quorum)
+        if live_count and (uncertainty_s := self._node.clock.get_uncertainty_s()):
+            error = f"up to {uncertainty_s:.0f} s later" if uncertainty_s < inf else "other"
+            message = (
+                "the time is unknown, since no majority of all clocks is known to agree: it may be "
+                f"{error} than election_time_s; correct the clocks, or start the stopped servers"
+            )
+            yield Condition("time_unknown", message)
         if suspended := [server for server in servers if server.is_suspended]:
             message = (
                 f"{_join_names(suspended)}: suspended as lobby and coordinator after failed "

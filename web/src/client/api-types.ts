@@ -21,6 +21,7 @@ export type Region = z.output<typeof Region>;
 const Conduct = z.object({
   closes_at_s: z.number(),
   grace_ended_at_s: z.nullable(z.number()),
+  max_grace_end_s: z.optional(z.nullable(z.number())),
   grace_ballot_count: z.nullable(Index),
   is_officer_waived: z.boolean(),
   amendment_counts: z.record(z.string(), Index),

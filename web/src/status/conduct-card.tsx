@@ -12,6 +12,16 @@ const EVENT_KINDS = [
   "rollback",
 ] as const;
 
+const GRACE_END_RESOLUTION_S = 5;
+
+/** Says that the grace may have ended after `minEndS`, unless `maxEndS` is close to it. */
+function MaxGraceEnd({ minEndS, maxEndS }: { minEndS: number; maxEndS: number | null }) {
+  if (maxEndS === null) return <p class="hint">{translate("certificate.grace.unknown_end")}</p>;
+  if (Math.round(maxEndS - minEndS) <= GRACE_END_RESOLUTION_S) return null;
+  const time = formatDateTime(maxEndS);
+  return <p class="hint">{translate("certificate.grace.max_end", { time })}</p>;
+}
+
 /** The officer's amendments, the recoveries, the rollbacks and the grace, if there were any. */
 export function ConductCard({
   conduct,
@@ -59,6 +69,9 @@ export function ConductCard({
           </>
         )}
       </dl>
+      {grace_ended_at_s !== null && (
+        <MaxGraceEnd minEndS={grace_ended_at_s} maxEndS={conduct.max_grace_end_s ?? null} />
+      )}
       {grace_ended_at_s !== null && <p class="hint">{translate("conduct.last_groups_text")}</p>}
     </section>
   );

@@ -116,6 +116,7 @@ _RULES: _Rules = {
     entries.GraceStarted: (_OPEN, closing.judge_grace_started),
     entries.GraceTicked: (_OPEN, closing.judge_grace_ticked),
     entries.GraceEnded: (_OPEN, closing.judge_grace_ended),
+    entries.GraceEndBounded: ((Phase.OPEN, Phase.CLOSED), closing.judge_grace_end_bounded),
     entries.ElectionClosed: (_OPEN, closing.judge_election_closed),
     entries.DecryptionShared: (_CLOSED, keys.judge_decryption_shared),
     trustee_key_entries.TrusteeKeyDealt: (_KEY_GENERATION, trustee_key.judge_key_dealt),

@@ -7,7 +7,7 @@ from ruvera.ledger.state import ElectionState
 
 
 def judge_voting_ticked(state: ElectionState, entry: entries.VotingTicked) -> Verdict:
-    if state.voting_ticks.has_tick(entry.interval_index):
+    if state.voting_ticks.has_tick(entry.interval_index, entry.is_certain):
         return Verdict(Rejection.DUPLICATE)
     return _judge_tick(state, entry)
 
@@ -50,6 +50,15 @@ def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded) -> Verdic
         return Verdict(Rejection.AWAITING_OFFICER)
     if entry.ended_at_ms != convert_to_ms(state.compute_grace_end_s()):
         return Verdict(Rejection.WRONG_TIME)
+    return judge_statements(state, entry)
+
+
+def judge_grace_end_bounded(state: ElectionState, entry: entries.GraceEndBounded) -> Verdict:
+    # A recovery may drop the GraceEnded that the signers saw.
+    if state.grace_ended_index is None or entry.recovery_digest != state.recovery_digest:
+        return Verdict(Rejection.WRONG_PHASE)
+    if state.max_grace_end_s is not None:
+        return Verdict(Rejection.DUPLICATE)
     return judge_statements(state, entry)
 
 

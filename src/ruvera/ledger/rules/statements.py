@@ -23,7 +23,9 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
             )
             return len(signers) >= required_count
         case entries.VotingTicked():
-            return len(signers) > 2 * manifest.fault_limit
+            return len(signers) > (2 if entry.is_certain else 1) * manifest.fault_limit
+        case entries.GraceEndBounded():
+            return len(signers) > manifest.fault_limit
         case entries.GraceStarted() | entries.GraceTicked() | entries.GraceEnded():
             return len(signers) >= manifest.clock_majority
         case entries.OfficerWaived() | entries.ElectionClosed():

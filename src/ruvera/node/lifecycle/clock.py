@@ -58,6 +58,10 @@ class ElectionClock:
         """Return the Unix time by which ticks are dated. No minority's clocks make it too late."""
         return self._time.get_passed_time_s()
 
+    def get_uncertainty_s(self) -> float:
+        """Return by how much the true time may be later than `get_time_s`, or inf if unbounded."""
+        return self._time.uncertainty_s
+
     def get_time_until_opening_s(self) -> float:
         """Return the seconds until the opening time, which are negative afterwards."""
         return self._context.manifest.opens_at_s - self.get_time_s()
@@ -88,7 +92,7 @@ class ElectionClock:
         state, margin_s = self._context.state, VOTING_TICK_INTERVAL_S
         outages = [
             TimeRange(start_s - margin_s, min(end_s + margin_s, state.closes_at_s))
-            for start_s, end_s in state.voting_ticks.list_outages()
+            for start_s, end_s in state.voting_ticks.list_gaps()
             # A majority's clocks that were briefly fast leave a tick in the future.
             if start_s < state.closes_at_s and end_s <= self.get_time_s()
         ]

@@ -84,6 +84,8 @@ class MajorityTime:
         self._max_offsets_s: dict[int, float] = {}
         self._min_offsets_s: dict[int, float] = {}
         self._median_offset_s, self._passed_offset_s = 0.0, -inf
+        # By how much the true time may exceed `get_passed_time_s`: 0, or above MAX_ROUND_TRIP_S.
+        self.uncertainty_s = inf
         # The clocks that the ledger proves slow. Fewer of the others can then be wrong.
         self.slow_clock_count = 0
         self._last_medians: dict[int, _Median] = {}
@@ -106,7 +108,10 @@ class MajorityTime:
         call_periodically(self._runtime, POLL_INTERVAL_S, self._poll_peers)
 
     def get_time_s(self) -> float:
-        """Return the median of all clocks. An unread one counts as a confirmed or the own one."""
+        """Return the median of all clocks or, if unread ones would decide it, its lower bound.
+
+        Without such a bound, an unread clock counts as this server's own.
+        """
         return self._runtime.get_monotonic_s() + self._median_offset_s
 
     def get_passed_time_s(self) -> float:
@@ -115,6 +120,10 @@ class MajorityTime:
         Unlike the median, it takes no unread clock for right.
         """
         return self._runtime.get_monotonic_s() + self._passed_offset_s
+
+    def get_max_time_s(self) -> float:
+        """Return a time that has not passed whichever minority is wrong, or else inf."""
+        return self.get_passed_time_s() + self.uncertainty_s if self.uncertainty_s < inf else inf
 
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
@@ -252,9 +261,10 @@ class MajorityTime:
         if len(offsets_s) % 2 == 0:
             offsets_s.remove(own_offset_s)
         self._median_offset_s = offsets_s[len(offsets_s) // 2]
-        self._update_passed_time()
+        self._update_bounds()
 
-    def _update_passed_time(self) -> None:
+    def _update_bounds(self) -> None:
+        """Bound the true time: of any `minority + 1` clocks, at least one is right."""
         manifest, offsets_s = self._context.manifest, sorted(self._max_offsets_s.values())
         proved_s = self._context.state.voting_ticks.get_proved_time_s() - MAX_ROUND_TRIP_S
         slow_count = bisect_left(offsets_s, proved_s - self._runtime.get_monotonic_s())
@@ -265,11 +275,14 @@ class MajorityTime:
         min_count = min(
             minority - self.slow_clock_count + 1, manifest.quorum - manifest.fault_limit
         )
+        max_offset_s = offsets_s[minority] if len(offsets_s) > minority else inf
         offsets_s = offsets_s[self.slow_clock_count - minority - 1 :]
         passed_offset_s = offsets_s[0] if len(offsets_s) >= min_count else -inf
         self._passed_offset_s = max(passed_offset_s, self._confirmed_offset_s or -inf)
-        if self.slow_clock_count:
-            self._median_offset_s = max(self._median_offset_s, self._passed_offset_s)
+        uncertainty_s = min(max_offset_s, self._confirmed_offset_s or inf) - self._passed_offset_s
+        self.uncertainty_s = uncertainty_s if uncertainty_s > MAX_ROUND_TRIP_S else 0.0
+        if self._passed_offset_s > -inf and (self.uncertainty_s or self.slow_clock_count):
+            self._median_offset_s = self._passed_offset_s
 
 
 def _find_agreed_offset_s(offsets_s: list[float], min_count: int) -> float | None:

@@ -4,17 +4,17 @@ A statement says only what its signer has seen: that it was live in an interval,
 been live for at least some seconds of the grace. So it stays true if it is withheld or replayed.
 """
 
-from collections import deque
 from collections.abc import Iterator
 from itertools import count, islice, takewhile
 from math import inf
 
 from ruvera.consensus.disk_monitor import STALL_TIMEOUT_S
-from ruvera.election.entries import GraceTicked, VotingTicked, convert_to_ms
+from ruvera.election.entries import GraceEndBounded, GraceTicked, VotingTicked, convert_to_ms
 from ruvera.ledger.state import Phase
-from ruvera.ledger.ticks import GRACE_TICK_INTERVAL_MS, MIN_PAUSE_S, VOTING_TICK_INTERVAL_S
+from ruvera.ledger.ticks import GRACE_END_RESOLUTION_S, GRACE_TICK_INTERVAL_MS, MIN_PAUSE_S
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.live_intervals import MAX_PENDING_TICK_COUNT, LiveIntervals
 from ruvera.node.lifecycle.majority_time import MajorityTime
 from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 
@@ -22,9 +22,6 @@ from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 MAX_TICK_DELAY_S = 15.0
 # Ticks continue for this long after the grace, so that they show the outages that delay the close.
 MAX_OVERTIME_MS = 600_000
-# Of each kind. They cover the slowest commit, and the terms of several leaders that withhold them.
-MAX_PENDING_TICK_COUNT = 32
-MAX_UNCONFIRMED_SECOND_COUNT = MAX_PENDING_TICK_COUNT * VOTING_TICK_INTERVAL_S
 
 
 class Ticker:
@@ -42,14 +39,13 @@ class Ticker:
         self._overcount_s = 0.0
         # The closing time and the recovery digest under which the values below were measured.
         self._scope = self._get_scope()
-        self._live_intervals: deque[int] = deque(maxlen=MAX_PENDING_TICK_COUNT)
+        self._intervals = LiveIntervals(context, time)
         self._used_grace_s = 0.0
         # `_used_grace_s` at the end of this server's last downtime after the closing time.
         self._returned_at_s = -inf
-        # The monotonic seconds in which this server was live, and no majority of clocks agreed.
-        self._unconfirmed_seconds: deque[int] = deque(maxlen=MAX_UNCONFIRMED_SECOND_COUNT)
         exchange.add_source(self._list_voting_drafts)
         exchange.add_source(self._list_grace_drafts)
+        exchange.add_source(self._list_end_drafts)
 
     def get_used_grace_s(self) -> float:
         """Return this server's live time since the closing time, or the ledger's if higher."""
@@ -73,8 +69,7 @@ class Ticker:
         context, state = self._context, self._context.state
         if self._scope != self._get_scope():
             self._scope, self._used_grace_s, self._returned_at_s = self._get_scope(), 0.0, -inf
-            self._live_intervals.clear()
-            self._unconfirmed_seconds.clear()
+            self._intervals = LiveIntervals(context, self._time)
         is_live = context.replica.is_live and self._is_ticking()
         if self._was_live and not context.replica.is_live:
             self._detection_delay_s = self._estimate_detection_delay_s()
@@ -87,7 +82,7 @@ class Ticker:
         if is_downtime:
             self._overcount_s = self._detection_delay_s
         self._detection_delay_s = 0.0
-        self._record_intervals(now_s)
+        self._intervals.record_live_time(is_continuous=not is_downtime)
         self._count_grace(0.0 if is_downtime else elapsed_s)
         if is_downtime and self._time.get_time_s() > state.closes_at_s:
             self._returned_at_s = self._used_grace_s
@@ -100,22 +95,6 @@ class Ticker:
         if replica.leader_index is None:  # A deposal is noticed at once.
             return min(replica.contact_age_s, timing.FAILURE_DETECTION_S)
         return timing.FAILURE_DETECTION_S
-
-    def _record_intervals(self, now_s: float) -> None:
-        """Record the current interval, and again those that slow clocks may have dated early."""
-        ticks, seconds = self._context.state.voting_ticks, self._unconfirmed_seconds
-        live_times_s = [now_s]
-        if self._time.is_confirmed():
-            live_times_s[:0] = seconds
-            seconds.clear()
-        elif not seconds or seconds[-1] < int(now_s):
-            seconds.append(int(now_s))
-        offset_s = self._time.get_passed_time_s() - now_s
-        for time_s in (item + offset_s for item in live_times_s):
-            if time_s >= ticks.opens_at_s:
-                index = ticks.get_interval_index(time_s)
-                if index not in self._live_intervals:
-                    self._live_intervals.append(index)
 
     def _count_grace(self, live_s: float) -> None:
         state = self._context.state
@@ -136,17 +115,26 @@ class Ticker:
         return is_open and not state.is_grace_blocked
 
     def _list_voting_drafts(self) -> Iterator[StatementDraft]:
-        state, indexes = self._context.state, self._live_intervals
-        if not (indexes and self._is_ticking() and self._scope == self._get_scope()):
+        state, last_index = self._context.state, self._intervals.last_index
+        if last_index is None or not self._is_ticking() or self._scope != self._get_scope():
             return
-        # The next one is listed so that this server can collect statements that precede its own.
-        pending = sorted(
-            i for i in {*indexes, indexes[-1] + 1} if not state.voting_ticks.has_tick(i)
-        )
-        for index in pending:
-            entry = VotingTicked(state.recovery_digest, index)
-            delay_s = MAX_TICK_DELAY_S if index >= indexes[-1] - 1 else inf
-            yield StatementDraft(entry, index in indexes, delay_s)
+        indexes_by_certainty = self._intervals.indexes_by_certainty
+        for is_certain, indexes in indexes_by_certainty.items():
+            # This server also collects statements that precede its own, or are less certain.
+            for index in sorted({*indexes, *indexes_by_certainty[True], last_index + 1}):
+                if not state.voting_ticks.has_tick(index, is_certain):
+                    entry = VotingTicked(state.recovery_digest, index, is_certain)
+                    delay_s = MAX_TICK_DELAY_S if index >= last_index - 1 else inf
+                    yield StatementDraft(entry, index in indexes, delay_s)
+
+    def _list_end_drafts(self) -> Iterator[StatementDraft]:
+        """State a time that follows the commit of GraceEnded, and therefore every admission."""
+        state, max_time_s = self._context.state, self._time.get_max_time_s()
+        is_due = state.max_grace_end_s is None and state.phase is not Phase.DECRYPTED
+        if is_due and state.grace_ended_at_s is not None and max_time_s < inf:
+            step_count = max(max_time_s - state.grace_ended_at_s, 0.0) // GRACE_END_RESOLUTION_S + 1
+            max_end_ms = convert_to_ms(state.grace_ended_at_s + step_count * GRACE_END_RESOLUTION_S)
+            yield StatementDraft(GraceEndBounded(state.recovery_digest, max_end_ms), True, inf)
 
     def _list_grace_drafts(self) -> Iterator[StatementDraft]:
         state, used_s = self._context.state, self.get_used_grace_s()
