@@ -22,6 +22,7 @@ class LivenessRecorder:
     def __init__(self, ceremony):
         self.ceremony = ceremony
         self.live_times_s, self.quorum_times_s, self.admission_times_s = [], [], []
+        self.last_uncertain_s = 0.0
 
     def run_for(self, duration_s):
         for _ in range(round(duration_s / SAMPLE_INTERVAL_S)):
@@ -37,6 +38,8 @@ class LivenessRecorder:
         for clock in (server.clock for server in servers):
             assert clock.get_passed_time_s() <= now_s + TOLERANCE_S
             assert now_s <= clock.get_time_s() + clock.get_uncertainty_s() + TOLERANCE_S
+            if clock.get_uncertainty_s():
+                self.last_uncertain_s = now_s
         if servers:
             self.live_times_s.append(now_s)
         if len(servers) >= self.ceremony.election.manifest.quorum:
@@ -88,6 +91,10 @@ def test_outages_and_the_end_of_the_grace_are_true_under_random_clocks(seed):
         times_s = recorder.quorum_times_s
         assert not any(start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S for time_s in times_s)
     last_admission_s = recorder.admission_times_s[-1]
-    assert state.grace_ended_at_s - TOLERANCE_S <= last_admission_s <= state.max_grace_end_s
+    assert state.grace_ended_at_s - TOLERANCE_S <= last_admission_s
+    if state.max_grace_end_s is None:  # Servers with different bounds certify it as unknown.
+        assert recorder.live_times_s[-1] - recorder.last_uncertain_s <= TOLERANCE_S
+    else:
+        assert last_admission_s <= state.max_grace_end_s
     grace_sample_count = sum(item >= state.closes_at_s for item in recorder.admission_times_s)
     assert grace_sample_count * SAMPLE_INTERVAL_S >= GRACE_S - TOLERANCE_S
