@@ -6,3 +6,5 @@
 - **Open** if at most `f` servers kept running; otherwise [the pair adopts their time](k226-rebooted-fast-clocks.md). The ledger has no clock readings, so the certificate shows only the overlap. If the clocks are slower than the outage is long, it shows none, and those servers admit voters for longer.
 - **Tests.** `test_restarted_servers_that_trust_their_slow_clocks_do_not_shorten_the_pause` in `tests/node/test_downtime.py`. The next one is expected to fail.
 - **Cost.** None measured.
+
+**Later,** with [both bounds of the time](../decisions/time-bounds.md): an outage now covers the true one, and the end of the grace has an upper bound.

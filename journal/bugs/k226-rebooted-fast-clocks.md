@@ -7,3 +7,5 @@
 - **Open.** If at most `f` servers kept running, two clocks face two, and only a server that may be malicious knows the fifth. The pair cannot tell this from two slow peers, which must not [prolong the grace](k91-slow-clock-deadline.md).
 - **Test.** `test_servers_that_boot_with_fast_clocks_adopt_the_time_that_peers_confirm` in `tests/node/test_downtime.py`. Its second case is expected to fail.
 - **Cost.** One byte in each time reply.
+
+**Later,** with [both bounds of the time](../decisions/time-bounds.md): the servers now use the time that has certainly passed, and warn that the time is unknown.

@@ -18,3 +18,5 @@ The ledger's verdicts are unchanged, so the certificate omits such an outage, an
   `test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace` is the expected failure.
 - A modified client can begin in the grace. A timely voter may have reached no server before the closing time, so no server can tell the two apart.
   `test_voters_who_begin_after_the_closing_time_are_not_counted` is the expected failure.
+
+**Later,** with [both bounds of the time](../decisions/time-bounds.md): a leader can still lengthen the grace, but the certificate's latest end covers it.

@@ -64,6 +64,8 @@ With the leader's clock a day off and another 90 s slow, the grace ended on the 
 
 ## Limits
 
+[Both bounds of the time](time-bounds.md) later replaced the third and the fourth of these.
+
 - The certificate resolves outages to 30 s at each end. In the grace, it gives the sum of the pauses to about 2 s.
 - A forward step of a majority's clocks is an outage, and delays the close by a minute. Paused machines see the same, and their voters need the grace.
 - If the right clocks that run are no majority, slow ones date ticks early. An outage then ends too early by at most their error (K218), and so may the certified end of the grace. The grace's length is not affected.

@@ -90,3 +90,21 @@ def test_election_time_ignores_one_wrong_clock(election):
     wrong_status, correct_status, *_ = build_statuses(election)
     assert wrong_status.time_s == pytest.approx(correct_status.time_s + 600, abs=2)
     assert wrong_status.election_time_s == pytest.approx(correct_status.time_s, abs=2)
+
+
+def test_two_fast_clocks_against_two_make_the_time_unknown(election):
+    hosts = election.world.hosts
+    for host in hosts:
+        host.crash()
+        host.clock_offset_s = 600 * (host.index < 2)
+    for host in hosts[:4]:
+        host.start()
+    election.world.run_for(30)
+    statuses = build_statuses(election)
+    for status in statuses:
+        assert status.election_time_s == pytest.approx(statuses[-1].time_s, abs=2)
+        [message] = [item.message for item in status.warnings if item.code == "time_unknown"]
+        assert "up to 600 s later" in message
+    hosts[4].start()
+    election.world.run_for(20)
+    assert not any(status.warnings for status in build_statuses(election))
