@@ -18,7 +18,7 @@ def record_writer():
     ledger.open_election()
     cluster_id, dissolve_proof = ledger.create_dissolve_proof(10, 7)
     ledger.open_cluster(range(10), cluster_id)
-    ledger.append_entry(ClusterAborted(cluster_id, dissolve_proof, (), ()))
+    ledger.append_entry(ClusterAborted(cluster_id, dissolve_proof))
     ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
     evidence_by_cluster = {}
     for voters in (range(10), range(10, 22), range(22, 34)):

@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
+from ruvera.election.exposure import compute_exposure_weight
 
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.election.amendments import AmendmentKind
-from ruvera.election.exposure import compute_exposure_weight
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 from tests.client.test_early_connection import MockGateway

@@ -109,7 +109,7 @@ def test_key_is_fixed_while_reserved_and_once_counted(ledger, kind):
     ledger.open_cluster(range(10, 20), b"b" * 32)
     assert amend_voter(ledger, kind, 0) == amend_voter(ledger, kind, 10) == "voter_reserved"
     assert ledger.append_entry(ledger.create_subtotal_entry(b"a" * 32, range(10))).is_accepted
-    assert ledger.append_entry(ClusterAborted(b"b" * 32, None, (), ())).is_accepted
+    assert ledger.append_entry(ClusterAborted(b"b" * 32)).is_accepted
     assert amend_voter(ledger, kind, 0) == "voter_counted"
     assert amend_voter(ledger, kind, 10) is None
 

@@ -65,7 +65,7 @@ def test_receipt_with_a_changed_field_is_rejected(ledger, fields, message):
 
 def test_rejected_entry_yields_no_receipt(ledger):
     cluster_id = ledger.open_cluster(range(10))
-    ledger.append_entry(ClusterAborted(cluster_id, None, (), ()))
+    ledger.append_entry(ClusterAborted(cluster_id))
     ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10)))
     receipt = build_receipt(ledger, 0)
     with pytest.raises(VerificationError, match="rejected: cluster_not_open"):

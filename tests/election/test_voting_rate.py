@@ -1,7 +1,6 @@
 """The smallest electorate for a voting period."""
 
 import pytest
-
 from ruvera.election.voting_rate import is_electorate_too_small
 
 

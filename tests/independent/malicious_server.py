@@ -140,7 +140,7 @@ class MaliciousServer:
             sign_amendment(manifest, self._key, sequence, AmendmentKind.EXTEND, closes_at_s=2**32),
         ]
         for entry in (
-            entries.ClusterAborted(cluster.cluster_id, None, (), ()),
+            entries.ClusterAborted(cluster.cluster_id),
             entries.GraceStarted(entries.convert_to_ms(state.closes_at_s)),
             entries.GraceEnded(entries.convert_to_ms(state.closes_at_s + manifest.grace_s)),
             entries.ElectionClosed(root=root),

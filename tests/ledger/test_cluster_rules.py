@@ -31,7 +31,7 @@ def commit_subtotal(ledger, cluster_id, voters):
 
 
 def abort_cluster(ledger, cluster_id, proof=None):
-    return ledger.append_joint_entry(ClusterAborted(cluster_id, proof, (), ()))
+    return ledger.append_joint_entry(ClusterAborted(cluster_id, proof))
 
 
 def test_no_cluster_opens_before_the_key_exists():
@@ -235,7 +235,7 @@ def test_attestations_cover_the_completion_digest(ledger):
 def test_abort_needs_a_dissolve_proof_or_the_statement_of_an_honest_server(ledger):
     cluster_id, proof = ledger.create_dissolve_proof(10, 10)
     ledger.open_cluster(range(10), cluster_id)
-    abort = ClusterAborted(ledger.open_cluster(range(10, 20)), proof, (), ())
+    abort = ClusterAborted(ledger.open_cluster(range(10, 20)), proof)
     assert ledger.append_entry(abort).rejection == Rejection.NO_QUORUM
     assert ledger.append_joint_entry(abort, [0]).rejection == Rejection.NO_QUORUM
     assert ledger.append_joint_entry(abort, [0, 0]).rejection == Rejection.VERIFICATION_FAILED

@@ -202,7 +202,7 @@ class DepositMachine(RuleBasedStateMachine):
             entry = replace(entry, granted_keys=keys[: rng.choice([0, None])])
             ledger.append_entry(add_signature(ledger.election, entry, coordinator))
             if rng.random() < 0.4:
-                ledger.append_entry(entries.ClusterAborted(cluster_id, proof, (), ()))
+                ledger.append_entry(entries.ClusterAborted(cluster_id, proof))
 
     @rule(rng=RANDOMS)
     def end_cluster(self, rng):
@@ -215,7 +215,7 @@ class DepositMachine(RuleBasedStateMachine):
             ledger.append_entry(ledger.create_subtotal_entry(cluster_id, members))
         else:
             proof = rng.choice([None, self.dissolve_proofs.get(cluster_id)])
-            ledger.append_entry(entries.ClusterAborted(cluster_id, proof, (), ()))
+            ledger.append_entry(entries.ClusterAborted(cluster_id, proof))
 
     @rule(rng=RANDOMS)
     def adopt_cluster_with_the_next_set_id(self, rng):

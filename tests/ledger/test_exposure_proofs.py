@@ -43,7 +43,7 @@ def proofs(ledger):
 
 
 def abort_cluster(ledger, cluster_id):
-    assert ledger.append_joint_entry(ClusterAborted(cluster_id, None, (), ())).is_accepted
+    assert ledger.append_joint_entry(ClusterAborted(cluster_id)).is_accepted
 
 
 def list_exposed_voters(ledger, voters):

@@ -128,7 +128,7 @@ def test_random_history_counts_each_voter_at_most_once(seed):
         )
         cluster_id, roster, reserved = rng.choice(clusters[-2:])
         if rng.random() < 0.2:
-            ledger.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
+            ledger.append_entry(entries.ClusterAborted(cluster_id))
             continue
         voters = roster if rng.random() < 0.1 else reserved[: rng.randint(9, 14)]
         values = [sum(choices[voter] == option for voter in voters) for option in (1, 2, 3)]

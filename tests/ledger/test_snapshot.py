@@ -101,7 +101,7 @@ def test_listener_gets_the_aborts_and_the_entries_of_open_clusters():
     ledger.count_ballots(range(10))
     aborted_id = ledger.open_cluster(range(10, 20))
     ledger.append_entry(entries.ClusterReassigned(aborted_id, 3, 1))
-    ledger.append_entry(entries.ClusterAborted(aborted_id, None, (), ()))
+    ledger.append_entry(entries.ClusterAborted(aborted_id))
     open_id = ledger.open_cluster(range(20, 30))
     ledger.append_entry(entries.ClusterReassigned(open_id, 2, 1))
     size, indexes = len(ledger.log), []

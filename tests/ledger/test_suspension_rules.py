@@ -51,7 +51,7 @@ def test_fourth_dissolve_suspends_a_coordinator():
     for _ in range(4):
         cluster_id, proof = ledger.create_dissolve_proof(10, 10)
         assert append_opening(ledger, 1, range(10), cluster_id=cluster_id).is_accepted
-        assert ledger.append_entry(ClusterAborted(cluster_id, proof, (), ())).is_dissolved
+        assert ledger.append_entry(ClusterAborted(cluster_id, proof)).is_dissolved
     assert ledger.state.suspended_servers == {1}
 
 
@@ -89,7 +89,7 @@ def test_f_servers_that_cause_every_failure_are_all_suspended(server_count):
         coordinator, lobby = rng.sample(pair, 2)
         cluster_id, proof = ledger.create_dissolve_proof(10, 10)
         append_opening(ledger, coordinator, cluster_id=cluster_id, lobby=lobby)
-        assert ledger.append_entry(ClusterAborted(cluster_id, proof, (), ())).is_dissolved
+        assert ledger.append_entry(ClusterAborted(cluster_id, proof)).is_dissolved
         assert len(state.suspended_servers) <= 2 * fault_limit
         assert state.abort_count <= 4 * fault_limit * (2 * fault_limit + 1)
 

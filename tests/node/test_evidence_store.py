@@ -156,8 +156,8 @@ def test_sender_exhausts_only_its_own_limit_and_an_abort_frees_it(election, monk
     assert len(send_messages(election, 1, *messages)) == 3
     open_cluster(election, 2, b"2" * 32)
     assert b"x" in send_messages(election, 2, StoreEvidence(b"2" * 32, b"x", None, False))
-    submit_entry(election, 1, ClusterAborted(CLUSTER_ID, None, (), ()))
-    submit_entry(election, 2, ClusterAborted(b"2" * 32, None, (), ()))
+    submit_entry(election, 1, ClusterAborted(CLUSTER_ID))
+    submit_entry(election, 2, ClusterAborted(b"2" * 32))
     election.wait_until(lambda: not election.get_state().open_clusters, 300, "aborts")
     open_cluster(election, 1, b"3" * 32)
     assert send_messages(election, 1, StoreEvidence(b"3" * 32, b"y", None, False)) == [b"y"]

@@ -5,12 +5,7 @@ from unittest.mock import sentinel
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-
 from ruvera.election.exposure import compute_required_unexposed, is_balanced
-from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
-from ruvera.errors import InvariantError
-from ruvera.node.coordinator.dealing import trim_set
-from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.seating import (
     SeatingPolicy,
     WaitingVoter,
@@ -18,6 +13,11 @@ from ruvera.node.lobby.seating import (
     batch_slow_voters,
     select_rosters,
 )
+
+from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_confirmation_quorum
+from ruvera.errors import InvariantError
+from ruvera.node.coordinator.dealing import trim_set
+from ruvera.node.lobby.messages import Ticket
 from ruvera.node.timing import verify_ascending
 from tests.support.elections import create_test_election
 

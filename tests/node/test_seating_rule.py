@@ -1,7 +1,6 @@
 """The five lines of the lobby's rule."""
 
 import pytest
-
 from ruvera.node.lobby.rule import LobbyWaitReason, SeatingRule
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import msgspec
+from ruvera.node.lobby.seating import SLOW_RESPONSE_TIME_S
 
 from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.state_store import MemoryStateStore
@@ -17,7 +18,6 @@ from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import Credential, format_code
 from ruvera.election.manifest import Manifest, ServerInfo, encode_manifest, load_manifest
-from ruvera.node.lobby.seating import SLOW_RESPONSE_TIME_S
 from ruvera.page import local_server
 from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.serialization import encode

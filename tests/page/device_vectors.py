@@ -418,7 +418,7 @@ def record_aborts(recorder: Recorder) -> None:
         cluster.collect_deals()
         proof = cluster.collect_dissolves(range(2, 2 + signature_count))
         recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
-        entry = ClusterAborted(cluster.cluster_id, proof if signature_count else None, (), ())
+        entry = ClusterAborted(cluster.cluster_id, proof if signature_count else None)
         recorder.ledger.append_joint_entry(entry)
         name = f"abort with {signature_count} dissolve signatures"
         recorder.add_valid(name, cluster.build_exclusion(), choice=0)

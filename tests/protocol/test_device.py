@@ -167,7 +167,7 @@ def test_only_a_voter_that_an_abort_names_changes_its_gateway(
 
 
 def test_abort_of_another_cluster_is_no_exclusion(cluster, ledger):
-    ledger.append_entry(ClusterAborted(ledger.open_cluster(range(12)), None, (), ()))
+    ledger.append_entry(ClusterAborted(ledger.open_cluster(range(12))))
     with pytest.raises(VerificationError, match="does not exclude"):
         cluster.members[1].deliver_frame(cluster.build_exclusion())
 

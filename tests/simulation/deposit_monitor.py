@@ -28,7 +28,6 @@ from ruvera.protocol.join import get_ballot_key
 from ruvera.runtime import Table
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.device_socket import DeviceSocket, Frame
-from tests.simulation.election import SimulatedElection
 from tests.simulation.privacy_monitor import SHARE_PREFIX_BYTES, ObservedCluster
 from tests.simulation.violations import ViolationError
 
@@ -45,9 +44,9 @@ class ObservedDeposit(NamedTuple):
 
 
 class DepositMonitor:
-    """Raises ViolationError. It assumes honest servers and no dropped commit."""
+    """Raises ViolationError. It exempts the voters whose sums a recovery may have dropped."""
 
-    def __init__(self, election: SimulatedElection) -> None:
+    def __init__(self, election) -> None:
         self.deposits: dict[bytes, ObservedDeposit] = {}  # by digest
         self.sets: dict[bytes, OpenSet] = {}  # by ID, as they were opened
         self._election = election
@@ -94,7 +93,9 @@ class DepositMonitor:
         """Check the sets against every peer sum that the servers could have assembled."""
         summed_voters: set[int] = set()
         for cluster in self._list_peer_sums():
-            if voters := summed_voters & cluster.certified_voters:
+            # After a recovery, only a voter's own device knows of a dropped sum.
+            voters = summed_voters & cluster.certified_voters
+            if voters and (voters := voters - self._election.list_voters_at_risk()):
                 raise ViolationError("P2", f"voters {sorted(voters)} are in two peer sums")
             summed_voters |= cluster.certified_voters
         for open_set in self.sets.values():
@@ -106,11 +107,11 @@ class DepositMonitor:
             if count < PROMISED_MIN_SET_SIZE:
                 raise ViolationError("P2", f"a set has only {count} ballots that no peer sum has")
 
-    def has_stored_shares(self) -> bool:
+    def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
         """Return whether the current disk of an honest server has a share of a deposit."""
         disks = (host.disk for host in self._election.list_honest_hosts())
         content = b"".join(
-            {item for disk in disks for table in Table for item in disk.list_values(table)}
+            {item for disk in disks for table in tables for item in disk.list_values(table)}
         )
         shares = (item.frame.shares[:SHARE_PREFIX_BYTES] for item in self.deposits.values())
         return any(share in content for share in shares)

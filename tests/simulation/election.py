@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from dataclasses import dataclass, field
 from functools import cache
 from random import Random
@@ -14,6 +14,7 @@ from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
+from ruvera.election.entries import GraceEnded
 from ruvera.election.manifest import DEFAULT_GRACE_S, Manifest, ServerInfo
 from ruvera.election.question import Question
 from ruvera.election.receipt import verify_election_key
@@ -28,12 +29,14 @@ from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.device_runner import run_until_departure
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from ruvera.simulator.workload import TraceChoice, TraceRow, format_choice, parse_choice
+from tests.simulation.deposit_monitor import DepositMonitor
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.event_loop import VirtualEventLoop
 from tests.simulation.ledger_monitor import LedgerMonitor
 from tests.simulation.outcome_monitor import OutcomeMonitor
 from tests.simulation.privacy_monitor import PrivacyMonitor
 from tests.simulation.time_monitor import TimeMonitor
+from tests.simulation.trustees import SimulatedTrustee
 from tests.simulation.violations import ViolationError
 from tests.simulation.world import START_WALL_TIME_S, Host, World
 from tests.support.closing import MemoryKeyDirectoryStore
@@ -45,6 +48,8 @@ VOTING_PERIOD_S = 86_400
 # The voting period starts before the run does, so that a small clock error refuses no voter.
 OPENED_BEFORE_START_S = 60
 CONNECT_RETRY_INTERVAL_S = 1.0
+# The first voters of an election deposit, until the ledger has this many exclusive deposits.
+RESERVE_SIZE = 12
 
 
 @dataclass(eq=False)
@@ -115,12 +120,18 @@ def step_wall_clocks(world: World[TallyNode], step_s: float) -> None:
 
 
 class SimulatedElection(AbstractContextManager["SimulatedElection"]):
-    """Starts initialized servers. The monitors check every event until the context exits."""
+    """Starts initialized servers. The monitors check every event until the context exits.
+
+    `wait_until_open` lets `reserve_devices` fill the reserve, so that a test's own devices form
+    peer clusters. The trustees start at the end of the grace, unless a test calls
+    `start_trustees`. Until then they cost no time, and do not mirror the ledger.
+    """
 
     malicious_servers: frozenset[int] = frozenset()
     # If there are any, they replace the one question with `option_count` options.
     questions: tuple[Question, ...] = ()
-    trustee_count = 0
+    trustee_count = 4
+    fills_reserve = True
 
     def __init__(
         self,
@@ -142,11 +153,15 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.privacy = PrivacyMonitor(self.manifest)
         self.outcomes = OutcomeMonitor(self.world)
         self.time = TimeMonitor(self)
-        monitors = (self.ledger, self.privacy, self.outcomes)
+        self.deposits = DepositMonitor(self)
+        monitors = (self.ledger, self.privacy, self.outcomes, self.deposits)
         self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.
         self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.devices: list[SimulatedDevice] = []
+        self.reserve_devices: list[SimulatedDevice] = []
+        self.trustees: list[SimulatedTrustee] = []
+        self._exit_stack = ExitStack()
         self.sockets: list[DeviceSocket] = []
         self.fault_names: list[str] = []
         self.fault_intervals_s: list[tuple[float, float]] = []
@@ -165,6 +180,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
     def __exit__(self, *exception_info: object) -> None:
         self.frame_observers.clear()
+        self._exit_stack.close()
         for host in self.world.hosts:
             host.crash()
         self._loop.close()
@@ -195,9 +211,49 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
 
     def list_exposed_voters(self) -> list[int]:
         """Return the voters whom the ledger or any of their own joins marks as exposed."""
-        state = self.get_state()
-        joins = {(header.voter_index, header.exposure_count) for header in self.privacy.joins}
-        return sorted({voter for voter, count in joins if state.get_exposure_count(voter, count)})
+        is_exposed = self.get_state().deposits.is_exposed
+        headers = (h for h in self.privacy.joins if h.exposure_count or is_exposed(h.voter_index))
+        return sorted({header.voter_index for header in headers})
+
+    def list_set_voters(self) -> list[int]:
+        """Return the voters whom a set has counted."""
+        subtotals = (entry.subtotal for entry in self.ledger.subtotals)
+        sets = (item for item in subtotals if item.cluster_id in self.deposits.sets)
+        return sorted(voter for item in sets for voter in item.voter_indexes)
+
+    def list_voters_at_risk(self) -> set[int]:
+        """Return the voters whose peer sum a recovery may have dropped. The count stays exact."""
+        return {
+            deal.voter_index
+            for recovery in self.ledger.recoveries
+            for deal in self.outcomes.deals
+            if deal.time_s < recovery.end_s and deal.cluster_id not in recovery.kept_clusters
+        }
+
+    def start_trustees(self) -> None:
+        """Start the production trustees, each on its own disk, unless they have been started."""
+        roll, identities = self.configuration.roll, self.configuration.trustee_identities
+        self.trustees = self.trustees or [
+            self._exit_stack.enter_context(SimulatedTrustee(self.world, self.manifest, roll, keys))
+            for keys in identities
+        ]
+
+    def fill_reserve(self, timeout_s: float = 30) -> None:
+        """Let the last RESERVE_SIZE voters of the roll deposit, and close their connections."""
+        socket_count = len(self.sockets)
+        for voter in range(ROLL_SIZE - RESERVE_SIZE, ROLL_SIZE):
+            region = voter % len(self.manifest.region_names)
+            row = TraceRow(self.world.now_s, voter, region, self._generate_choice(), rtt_ms=10)
+            self.reserve_devices.append(SimulatedDevice(row))
+            self._start_cast(self.reserve_devices[-1])
+        self.wait_until(
+            lambda: all(item.deposit_s for item in self.reserve_devices), timeout_s, "reserve"
+        )
+        self.silence_devices(self.reserve_devices)
+        for socket in self.sockets[socket_count:]:
+            if socket.is_silent:
+                socket.close_server_side()
+                self.sockets.remove(socket)
 
     def fetch_election_key(self) -> Point | None:
         """Return the verified election key, once any ready server has published it."""
@@ -319,7 +375,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             raise ViolationError("liveness", description) from None
 
     def wait_until_open(self, timeout_s: float = 30) -> None:
-        """Run until every running server is live and has the election key."""
+        """Run until every server is live and has the election key, and fill the reserve."""
 
         def is_open(node: TallyNode) -> bool:
             return node.context.replica.is_live and node.context.state.election_key is not None
@@ -327,6 +383,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.wait_until(
             lambda: all(map(is_open, self.list_honest_nodes())), timeout_s, "open election"
         )
+        if self.fills_reserve and not self.reserve_devices:
+            self.fill_reserve()
 
     def wait_for_devices(self, devices: list[SimulatedDevice], timeout_s: float = 300) -> None:
         """Run until each of `devices` has a result or has vanished permanently."""
@@ -354,10 +412,15 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         node = self._create_node(runtime, storage)
         self._powered_off_servers.discard(runtime.server_index)
         self.ledger.attach_node(node)
+        self.deposits.attach_node(node)
+        node.context.machine.subscribe(self._handle_grace_end, GraceEnded)
         list_outages = node.clock.list_outages
         node.clock.list_outages = lambda: self.omit_skipped_time(list_outages())
         node.start()
         return node
+
+    def _handle_grace_end(self, *_commit: object) -> None:
+        self.world.schedule(0, self.start_trustees)
 
     def _observe_frame(self, socket: DeviceSocket, frame: Frame) -> None:
         for observer in list(self.frame_observers):

@@ -1,12 +1,11 @@
 """The checks at the end of every simulated election."""
 
-from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections import Counter
 from functools import partial
 
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, GraceEnded, SubtotalCommitted
+from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.store import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.runtime import Table
@@ -14,11 +13,12 @@ from ruvera.simulator.checker import check_history
 from ruvera.simulator.device_runner import extract_ballot
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from tests.simulation.election import SimulatedDevice, SimulatedElection
-from tests.simulation.excuses import UNEXPLAINED_CAUSES, Excuses
+from tests.simulation.uncounted_voters import UNEXPLAINED, classify_voters
 from tests.simulation.violations import ViolationError
 
 RESULT_TIMEOUT_S = 60
 EVIDENCE_REPAIR_TIMEOUT_S = 120
+ERASURE_TIMEOUT_S = 60
 # The largest error of a clock that counts as correct.
 MAX_CLOCK_ERROR_S = 2.0
 MAX_CLOCK_RATE = 1.02
@@ -37,34 +37,16 @@ def wait_for_receipts(
             raise ViolationError("liveness", f"voter {voter} got {reason}; expected a receipt")
 
 
-def classify_timely_voters(election: SimulatedElection) -> dict[int, str]:
-    """Return for each honest, connected voter who cast in time "counted", or why it is not."""
-    state = election.get_state()
-    voters = {
-        device.row.voter_index
-        for device in election.devices
-        if device.row.behavior == "honest"
-        and not device.has_vanished
-        and device.row.arrival_s < election.close_s
-    }
-    lost_voters = {voter for voter in voters if state.get_receipt_index(voter) is None}
-    histories = (_build_history(0, item) for item in election.devices if item.has_receipt)
-    dropped_voters = {
-        item.voter_index
-        for item in histories
-        if item.voter_index in lost_voters and _is_receipt_dropped(election, item)
-    }
-    causes = Excuses(election).classify_voters(lost_voters - dropped_voters)
-    causes |= dict.fromkeys(dropped_voters, "dropped_receipt")
-    return dict.fromkeys(sorted(voters), "counted") | causes
-
-
-def count_lost_voters(election: SimulatedElection) -> Counter[str]:
-    """Count by cause the timely voters who are not in the result. Each needs a proved excuse."""
-    causes = classify_timely_voters(election)
-    if voters := {voter: cause for voter, cause in causes.items() if cause in UNEXPLAINED_CAUSES}:
-        raise ViolationError("liveness", f"timely voters are not counted: {voters}")
-    return Counter(cause for cause in causes.values() if cause != "counted")
+def wait_for_receipts_or_deposits(
+    election: SimulatedElection, devices: list[SimulatedDevice], timeout_s: float = 300
+) -> None:
+    """Also accept the proof of a deposit. `finish_election` requires that it is then counted."""
+    election.wait_until(
+        lambda: all(item.finish_s is not None or item.deposit_s is not None for item in devices),
+        timeout_s,
+        "result or deposit for every device",
+    )
+    wait_for_receipts(election, [item for item in devices if item.deposit_s is None], 0)
 
 
 def check_grace(election: SimulatedElection) -> float:
@@ -80,35 +62,21 @@ def check_grace(election: SimulatedElection) -> float:
     return end_s
 
 
-def check_exposure_counts(election: SimulatedElection) -> None:
-    """Require an undissolved abort for each exposure in the ledger, since it excuses a loss."""
-    # A cluster that was reassigned before its opening committed reserves no voter.
-    reserved_voters: defaultdict[bytes, set[int]] = defaultdict(set)
-    abort_counts: Counter[int] = Counter()
-    for _, entry, verdict in election.ledger.entries:
-        if verdict.is_accepted and isinstance(entry, ClusterOpened):
-            reserved_voters[entry.cluster_id] = {*entry.voter_indexes} - {
-                *verdict.unreserved_voters
-            }
-        elif verdict.is_accepted and isinstance(entry, ClusterAborted) and not verdict.is_dissolved:
-            abort_counts.update(reserved_voters[entry.cluster_id])
-    if voters := sorted(election.get_state().exposures.counts - abort_counts):
-        raise ViolationError("exposure", f"voters {voters} have more exposures than aborts")
-
-
 def finish_election(
-    election: SimulatedElection,
-    timeout_s: float = RESULT_TIMEOUT_S,
-    classify_voters: Callable[[SimulatedElection], dict[int, str]] = classify_timely_voters,
-) -> None:
-    """Close the election, wait for the result on every server, and check the whole history."""
+    election: SimulatedElection, timeout_s: float = RESULT_TIMEOUT_S, may_lose_voters: bool = False
+) -> Counter[str]:
+    """Close the election, wait for the result on every server, and check the whole history.
+
+    Return the uncounted voters by cause. Unless `may_lose_voters`, each needs a known limit.
+    """
     world = election.world
     if election.close_s > world.now_s:
         election.schedule_close()
     results = _wait_for_results(election, election.manifest.grace_s + timeout_s)
     election.wait_for_devices(election.devices)
     election.outcomes.check_denials(election.ledger.subtotals, partial(_is_reversible, election))
-    histories = [_build_history(index, device) for index, device in enumerate(election.devices)]
+    devices = [*election.devices, *election.reserve_devices]
+    histories = [_build_history(index, device) for index, device in enumerate(devices)]
     violations = check_history(
         [_erase_dropped_receipt(election, item) for item in histories],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
@@ -119,24 +87,22 @@ def finish_election(
         raise ViolationError(violations[0].promise, violations[0].description)
     election.time.check_ticks()
     check_grace(election)
-    check_exposure_counts(election)
-    election.timely_voter_counts = Counter(classify_voters(election).values())
     for entry in election.ledger.subtotals:
         check_evidence(election, entry)
     # A malicious server can put the encrypted shares that it relays into an entry of its own.
     tables = [item for item in Table if item is not Table.LOG or not election.malicious_servers]
     disks = (disk for host in election.list_honest_hosts() for disk in host.list_disks())
     election.privacy.check_disks(disks, tables)
-
-
-def list_voters_at_risk(election: SimulatedElection) -> set[int]:
-    """Return the voters whose outcome a recovery may have reversed. The count stays exact."""
-    return {
-        deal.voter_index
-        for recovery in election.ledger.recoveries
-        for deal in election.outcomes.deals
-        if deal.time_s < recovery.end_s and deal.cluster_id not in recovery.kept_clusters
-    }
+    election.deposits.check_sums()
+    election.wait_until(
+        lambda: not election.deposits.has_stored_shares(tables), ERASURE_TIMEOUT_S, "share erasure"
+    )
+    causes = classify_voters(election)
+    election.timely_voter_counts = Counter(causes.values())
+    voters = [voter for voter, cause in causes.items() if cause == UNEXPLAINED]
+    if voters and not may_lose_voters:
+        raise ViolationError("liveness", f"voters {voters} stayed, but are not counted")
+    return Counter(cause for cause in causes.values() if cause != "counted")
 
 
 def _is_reversible(
@@ -144,7 +110,7 @@ def _is_reversible(
 ) -> bool:
     """Return whether a recovery may have dropped the end of `cluster_id` after `outcome_s`."""
     dealt_s = _find_first_deal_s(election, cluster_id)
-    return voter in list_voters_at_risk(election) and any(
+    return voter in election.list_voters_at_risk() and any(
         max(dealt_s, outcome_s - PROMISED_RECENT_RECEIPT_S) < recovery.end_s
         for recovery in election.ledger.recoveries
         if cluster_id not in recovery.kept_clusters

@@ -41,7 +41,7 @@ def abort_released_cluster(election: SimulatedElection) -> None:
         nonlocal is_done
         if not is_done and isinstance(message, EvidenceStored) and message.is_complete:
             is_done = True
-            entry = ClusterAborted(message.cluster_id, None, (), ())
+            entry = ClusterAborted(message.cluster_id)
             entry = add_statements(election.configuration, entry, None)
             election.world.schedule(0, _submit_entries, election, entry)
         return True
@@ -66,7 +66,7 @@ def resubmit_counted_ballots(election: SimulatedElection) -> None:
         election,
         add_signature(election.configuration, opening, opening.coordinator),
         replace(entry, subtotal=subtotal, attestations=attestations),
-        add_statements(election.configuration, ClusterAborted(cluster_id, None, (), ()), None),
+        add_statements(election.configuration, ClusterAborted(cluster_id), None),
     )
 
 

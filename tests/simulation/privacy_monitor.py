@@ -4,10 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import partial
-from itertools import takewhile
 from math import ceil
-from operator import is_not
 
 from ruvera.client.state_store import StateStore
 from ruvera.election.manifest import Manifest
@@ -22,8 +19,6 @@ from tests.simulation.world import Disk
 
 # The threat model lets this many members of a cluster give their partial sums to the servers.
 TOLERATED_ACCOMPLICE_COUNT = 3
-# The unexposed members that the threat model promises for a first, second and later sum.
-PROMISED_WEIGHTS = (0, 4, 20)
 SHARE_PREFIX_BYTES = 32
 
 
@@ -58,7 +53,6 @@ class PrivacyMonitor:
         self._early_declines: set[tuple[bytes, int]] = set()
         self._dealt_clusters: dict[frames.JoinHeader, bytes] = {}
         self._seats: defaultdict[int, list[ObservedCluster]] = defaultdict(list)
-        self._certified_clusters: list[ObservedCluster] = []
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
         """Record `frame`, and check it against the device's earlier ones."""
@@ -94,7 +88,6 @@ class PrivacyMonitor:
             )
             voters = (headers[position - 1].voter_index for position in frame.positions)
             cluster.certified_voters = frozenset(voters)
-            self._certified_clusters.append(cluster)
 
     def _check_reply(self, socket: DeviceSocket, reply: frames.ClusterReply) -> None:
         assert socket.hello is not None
@@ -122,46 +115,23 @@ class PrivacyMonitor:
                 was_available = cluster.is_sum_available
                 cluster.released_voters.add(voter)
                 if cluster.is_sum_available and not was_available:
-                    self._check_balance()
+                    self._check_sum(cluster)
             case frames.Dissolve():
                 cluster.dissolved_voters.add(voter)
         if voter in cluster.released_voters and voter in cluster.dissolved_voters:
             raise ViolationError("P2", f"voter {voter} both released and dissolved")
 
-    def _check_balance(self) -> None:
-        """Check the exposure balance of each available sum, from the true number of earlier ones.
-
-        A voter's sums are ordered by the deals, since a device holds one seat at a time.
-        """
-        available = [item for item in self._certified_clusters if item.is_sum_available]
-        for cluster in available:
-            counts = [
-                self._count_earlier_sums(cluster, member.header)
-                for member in cluster.roster.members
-                if member.header.voter_index in cluster.certified_voters
-            ]
-            weight_sum = sum(PROMISED_WEIGHTS[min(count, 2)] for count in counts)
-            if counts.count(0) < max(PROMISED_MIN_SET_SIZE, weight_sum):
-                raise ViolationError(
-                    "P2", f"sums permit differencing: a set has the exposure counts {counts}"
-                )
-
-    def _count_earlier_sums(self, cluster: ObservedCluster, header: frames.JoinHeader) -> int:
-        """Count the sums of the voter's device before `cluster`, and require that `header` does.
-
-        The threat model's bound covers only voters who keep to one device.
-        """
-        voter = header.voter_index
-        own_count = sum(
-            earlier.is_sum_available
-            and voter in earlier.certified_voters
-            and earlier.state_stores[voter] is cluster.state_stores[voter]
-            for earlier in takewhile(partial(is_not, cluster), self._seats[voter])
-        )
-        if header.exposure_count < own_count:
-            raise ViolationError(
-                "P2",
-                f"sums permit differencing: a device of voter {voter} states the exposure count "
-                f"{header.exposure_count}, expected at least {own_count}",
-            )
-        return own_count
+    def _check_sum(self, cluster: ObservedCluster) -> None:
+        """Require that the available sum is large enough, and is each device's only peer sum."""
+        if len(cluster.certified_voters) < PROMISED_MIN_SET_SIZE:
+            raise ViolationError("P2", f"a sum has only {len(cluster.certified_voters)} ballots")
+        for voter in sorted(cluster.certified_voters):
+            if any(
+                other is not cluster
+                and other.is_sum_available
+                and voter in other.certified_voters
+                and other.state_stores[voter] is cluster.state_stores.get(voter)
+                for other in self._seats[voter]
+            ):
+                description = f"sums permit differencing: a device of voter {voter} is in two"
+                raise ViolationError("P2", description)

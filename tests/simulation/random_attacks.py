@@ -3,11 +3,12 @@
 import logging
 from random import Random
 
+from tests.simulation.excuses import list_reported_dealers
+
 from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
-from tests.simulation.excuses import list_reported_dealers
 from tests.simulation.faults import FaultInjector, Revert
 from tests.simulation.final_checks import count_lost_voters, finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT

@@ -1,13 +1,9 @@
 """One election whose size, voters and faults all follow from a seed."""
 
-from ruvera.election.entries import ClusterAborted, SubtotalCommitted
-from ruvera.node.timing import QUIET_PERIOD_S
-from ruvera.protocol.device import CAST_TIMEOUT_S
 from tests.simulation import misbehaviors
-from tests.simulation.election import SimulatedDevice, SimulatedElection
-from tests.simulation.excuses import Excuses, list_reported_dealers
+from tests.simulation.election import SimulatedElection
 from tests.simulation.faults import FaultInjector
-from tests.simulation.final_checks import count_lost_voters, finish_election, wait_for_receipts
+from tests.simulation.final_checks import finish_election, wait_for_receipts_or_deposits
 from tests.simulation.violations import ViolationError
 
 SERVER_COUNTS = (3, 4, 5, 9, 25)
@@ -15,11 +11,7 @@ MALICIOUS_BEHAVIORS = ("invalid_ballot", "bad_shares", "bad_partial_sum")
 RECOVERY_TIMEOUT_S = 30
 # Long enough for a stalled last cluster and its replacement.
 GRACE_S = 150
-# A remainder of fewer than 10 unexposed voters can only finish together with later arrivals.
 LATE_BURST_SIZE = 22
-LATE_BURST_INTERVAL_S = 40
-# Each exposed voter needs 4 unexposed companions.
-EXPOSED_VOTERS_PER_BURST = LATE_BURST_SIZE // 4
 
 
 def create_election(seed: int) -> SimulatedElection:
@@ -29,11 +21,14 @@ def create_election(seed: int) -> SimulatedElection:
 
 
 def run_election(election: SimulatedElection) -> None:
-    """Vote under faults, heal and require receipts; close under faults, heal and check all."""
+    """Vote under faults, heal and require answers; close under faults, heal and check all."""
     rng, world = election.rng, election.world
     world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
     injector = FaultInjector(election)
+    election.fills_reserve = False
+    if rng.random() < 0.5:
+        election.start_trustees()
     if rng.random() < 0.6:  # Otherwise the faults start during key generation.
         election.wait_until_open()
     if rng.random() < 0.2:
@@ -73,7 +68,6 @@ def _close_under_faults(election: SimulatedElection, injector: FaultInjector) ->
     finish_election(election)
     if any(device.has_receipt for device in late_devices):
         raise ViolationError("grace", f"a ballot that was cast at {deadline_s:.1f} s is counted")
-    count_lost_voters(election)
 
 
 def add_mixed_devices(
@@ -101,70 +95,7 @@ def add_mixed_devices(
 
 
 def _serve_remaining_voters(election: SimulatedElection) -> None:
-    """Require a receipt for each honest voter so far, and for one burst of new voters."""
-    start_s = election.world.now_s
+    """Require a receipt or a deposit for each honest voter so far, and for a burst of new ones."""
     election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
     devices = [device for device in election.devices if device.row.behavior == "honest"]
-    _add_bursts_until_answered(election, devices)
-    dealers = list_reported_dealers(election)
-    devices = [device for device in devices if device.row.voter_index not in dealers]
-    election.cast_again([item for item in devices if _is_refusal_required(election, item, start_s)])
-    _add_bursts_until_answered(election, devices)
-    wait_for_receipts(election, devices)
-
-
-def _is_refusal_required(
-    election: SimulatedElection, device: SimulatedDevice, first_burst_s: float
-) -> bool:
-    """Return whether the exposure rules explain why `device` was told to vote again."""
-    voter, reason = device.row.voter_index, device.result and device.result.reason
-    if reason == "exposed":
-        clusters = [
-            election.privacy.clusters.get(entry.cluster_id)
-            for _, entry, verdict in election.ledger.entries
-            if isinstance(entry, ClusterAborted) and verdict.is_accepted
-            if not verdict.is_dissolved
-        ]
-        return sum(voter in cluster.deals for cluster in clusters if cluster) >= 2
-    if reason != "too_few_voters" and not _has_timed_out_after_outage(election, device):
-        return False
-    exposed_voters = list(filter(Excuses(election).count_exposures, election.list_exposed_voters()))
-    # This omits one burst, which the lobby may keep as its reserve.
-    burst_count = (device.finish_s - first_burst_s) // LATE_BURST_INTERVAL_S
-    return voter in exposed_voters and len(exposed_voters) > EXPOSED_VOTERS_PER_BURST * burst_count
-
-
-def _has_timed_out_after_outage(election: SimulatedElection, device: SimulatedDevice) -> bool:
-    """Return whether `device` got the `no_receipt` that an outage makes of `too_few_voters`."""
-    if device.result is None or device.result.reason != "no_receipt":
-        return False
-    voter = device.row.voter_index
-    cast_at_s = election.world.wall_time_origin_s + device.finish_s - CAST_TIMEOUT_S
-    if not any(
-        started_at_s - CAST_TIMEOUT_S < cast_at_s < ended_at_s + QUIET_PERIOD_S
-        for started_at_s, ended_at_s in election.list_honest_nodes()[0].clock.list_outages()
-    ):
-        return False
-    ended_clusters = {
-        (entry.subtotal if isinstance(entry, SubtotalCommitted) else entry).cluster_id
-        for time_s, entry, verdict in election.ledger.entries
-        if verdict.is_accepted and time_s < device.finish_s
-        if isinstance(entry, ClusterAborted)
-        or (isinstance(entry, SubtotalCommitted) and voter not in entry.subtotal.voter_indexes)
-    }
-    # A deal in a cluster that was still open, or that counted the voter, is no wait for a seat.
-    return all(
-        deal.cluster_id in ended_clusters
-        for deal in election.outcomes.deals
-        if deal.voter_index == voter and deal.time_s < device.finish_s
-    )
-
-
-def _add_bursts_until_answered(election: SimulatedElection, devices: list[SimulatedDevice]) -> None:
-    world = election.world
-    next_burst_s = world.now_s + LATE_BURST_INTERVAL_S
-    while any(device.finish_s is None for device in devices):  # The client has its own timeout.
-        world.run_for(0.5)
-        if world.now_s >= next_burst_s:
-            next_burst_s += LATE_BURST_INTERVAL_S
-            election.add_devices(LATE_BURST_SIZE, spread_s=0.5)
+    wait_for_receipts_or_deposits(election, devices)

@@ -5,11 +5,11 @@ from msgspec.structs import replace
 from ruvera.election.deposit_entries import DepositsChecked, SetReleased, sign_trustee_entry
 from ruvera.election.entries import decode_entry, encode_entry
 from tests.simulation.faults import FaultInjector
+from tests.simulation.final_checks import finish_election
 from tests.simulation.random_election import MALICIOUS_BEHAVIORS, RECOVERY_TIMEOUT_S
 from tests.simulation.standing_election import (
     GRACE_S,
     StandingElection,
-    finish_standing_election,
 )
 from tests.simulation.trustees import SimulatedTrustee
 
@@ -118,7 +118,7 @@ def run_election(election: StandingElection) -> None:
     world.run_for(rng.choice([5, GRACE_S + 10]))
     trustee_faults.heal_faults()
     election.wait_until_open(RECOVERY_TIMEOUT_S)
-    finish_standing_election(election, RESULT_TIMEOUT_S)
+    finish_election(election, RESULT_TIMEOUT_S)
 
 
 def _add_members(election: StandingElection, count: int, spread_s: float) -> None:

@@ -20,10 +20,8 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from ruvera.consensus import log
-from ruvera.ledger import state
 from tests.simulation import random_attacks, random_election, random_standing, sparse_election
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import list_voters_at_risk
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import check_mirror
 from tests.simulation.planted_bugs import PLANTED_BUGS
@@ -61,7 +59,6 @@ def run_seed(
     planted_bug: str | None = None,
     is_traced: bool = False,
     scenario_name: str | None = None,
-    is_large_election: bool = False,
     ballot_name: str | None = None,
     has_mirror: bool = False,
 ) -> SeedReport:
@@ -73,7 +70,6 @@ def run_seed(
         patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", SHORT_SNAPSHOT_INTERVAL_ENTRIES)
         if has_snapshots
         else nullcontext(),
-        patch.object(state, "PROVED_BALLOT_COUNT", 0) if is_large_election else nullcontext(),
         patch.object(SimulatedElection, "questions", BALLOTS.get(ballot_name, ())),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
@@ -104,7 +100,7 @@ def _collect_statistics(election: SimulatedElection) -> Counter[str]:
     for outcome, count in election.timely_voter_counts.items():
         statistics[f"timely_voters.{group}.{outcome}"] = count
         statistics[f"seeds_with.{group}.{outcome}"] = 1
-    statistics["voters_at_risk_in_recovery"] = len(list_voters_at_risk(election))
+    statistics["voters_at_risk_in_recovery"] = len(election.list_voters_at_risk())
     if isinstance(election, MaliciousElection):
         statistics["malicious_certificates"] = election.coalition.certified_round_count
     for device in election.devices:
@@ -126,9 +122,6 @@ def main() -> int:
     parser.add_argument("--planted-bug", choices=ALL_BUGS, help="run with this bug patched in")
     parser.add_argument("--trace", action="store_true", help="log faults, entries and frames")
     parser.add_argument("--scenario", choices=SCENARIOS, help="run only this kind of election")
-    parser.add_argument(
-        "--large-election", action="store_true", help="use the rules after the first 1,000 ballots"
-    )
     parser.add_argument("--ballot", choices=BALLOTS, help="vote on this ballot in every seed")
     parser.add_argument("--mirror", action="store_true", help="add a mirror that crashes at random")
     options = parser.parse_args()
@@ -141,7 +134,6 @@ def main() -> int:
         planted_bug=options.planted_bug,
         is_traced=options.trace,
         scenario_name=options.scenario,
-        is_large_election=options.large_election,
         ballot_name=options.ballot,
         has_mirror=options.mirror,
     )

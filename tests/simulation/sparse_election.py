@@ -1,9 +1,11 @@
 """One small election with honest servers, in which no further voters arrive to fill a cluster."""
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from tests.simulation.election import SimulatedElection
 from tests.simulation.faults import FaultInjector
-from tests.simulation.final_checks import count_lost_voters, finish_election
+from tests.simulation.final_checks import finish_election
 from tests.simulation.random_election import add_mixed_devices
+from tests.simulation.standing_election import StandingElection
 
 SERVER_COUNTS = (3, 4, 5, 8, 9)
 # The faults may pause the grace, and a stalled cluster may outlast it.
@@ -12,11 +14,11 @@ RESULT_TIMEOUT_S = 180
 
 def create_election(seed: int) -> SimulatedElection:
     """Return the election of `seed`, which has the default grace."""
-    return SimulatedElection(seed, SERVER_COUNTS[seed % len(SERVER_COUNTS)])
+    return StandingElection(seed, SERVER_COUNTS[seed % len(SERVER_COUNTS)], grace_s=DEFAULT_GRACE_S)
 
 
 def run_election(election: SimulatedElection) -> None:
-    """Vote under faults shortly before the close, and require an excuse for each lost voter."""
+    """Vote under faults shortly before the close, and require that every voter is counted."""
     rng, world = election.rng, election.world
     world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
@@ -32,4 +34,3 @@ def run_election(election: SimulatedElection) -> None:
     injector.heal_faults()
     world.run_for(max(0, election.close_s - world.now_s))
     finish_election(election, RESULT_TIMEOUT_S)
-    count_lost_voters(election)

@@ -1,11 +1,11 @@
 """A cast has an answer within 5 minutes, and no penalty excludes a voter. Times are virtual."""
 
 import pytest
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 
 from ruvera.election.entries import ClusterAborted
 from ruvera.ledger.state import ElectionState
 from ruvera.node.coordinator.confirming import Confirming
-from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import Outcome
 from ruvera.simulator.behaviors import DEVICE_CLASSES

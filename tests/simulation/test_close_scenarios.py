@@ -2,9 +2,9 @@
 
 import pytest
 from msgspec.structs import replace
+from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM
 
 from ruvera.election.entries import ClusterAborted
-from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import ClusterReply, Proposal, Report

@@ -32,7 +32,6 @@ from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.standing_election import finish_standing_election
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.elections import OFFICER_KEY
 from tests.support.ledgers import create_resumption
@@ -185,7 +184,7 @@ def test_old_deposits_survive_the_disks_of_all_their_holders(election):
         assert all(map(host.program.deposits.table.has_deposit, digests))
     for trustee in election.trustees:
         trustee.start()
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     assert election.list_set_voters() == list(range(10))
 
 
@@ -194,7 +193,7 @@ def test_trustees_supply_the_deposits_that_every_server_has_lost(election):
     election.world.run_for(10)
     for node in election.list_honest_nodes():
         node.deposits.table.erase_all()
-    assert not finish_standing_election(election, timeout_s=120)
+    assert not finish_election(election, timeout_s=120)
     assert election.list_set_voters() == list(range(10))
 
 
@@ -220,7 +219,7 @@ def test_other_servers_take_over_from_an_idle_leader_and_an_idle_assembler(elect
     election.world.message_filters.append(
         lambda sender, _, item: not isinstance(item, StoreSetEvidence) or sender != uploads[0][0]
     )
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     assert election.list_set_voters() == list(range(10))
     assert len({sender for sender, _, _ in uploads}) == 2
 
@@ -324,5 +323,5 @@ def test_deposits_and_the_members_of_an_open_cluster_are_counted_after_a_recover
     resumption = encode_entry(create_resumption(election.get_state()))
     world.hosts[0].program.context.replica.submit(resumption)
     election.wait_until(lambda: all(item.deposit_s for item in members), 30, "deposits")
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     assert election.list_set_voters() == list(range(RESERVE_SIZE + 20))

@@ -2,12 +2,12 @@
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.rule_driver import MAX_COMPANION_COUNT
+from ruvera.node.lobby.seating import WaitingVoter
 
 from ruvera.crypto.ballot import SealedBallot, compute_ballot_sizes
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.node.lobby.messages import SubmitTickets, Ticket
-from ruvera.node.lobby.rule_driver import MAX_COMPANION_COUNT
-from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.lobby.tickets import MAX_TICKET_COUNT
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import PresenceProof

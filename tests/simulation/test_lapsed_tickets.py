@@ -1,8 +1,8 @@
 """The last cluster waits, within bounds, for the voters whose tickets have lapsed."""
 
 import pytest
-
 from ruvera.node.lobby.lapse_watch import LAPSE_TIMEOUT_S, MAX_LAPSE_HOLD_S
+
 from ruvera.node.timing import QUIET_PERIOD_S
 from ruvera.protocol.frames import Roster
 from tests.simulation.device_network import DeviceNetwork

@@ -21,7 +21,7 @@ def bar_coordinator(election, coordinator, voter_index):
         opening = ClusterOpened(cluster_id, coordinator, (voter_index,), ())
         for entry in (
             add_signature(election.configuration, opening, coordinator),
-            ClusterAborted(cluster_id, proof, (), ()),
+            ClusterAborted(cluster_id, proof),
         ):
             election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
             election.world.run_for(1)

@@ -4,12 +4,12 @@ from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.cluster_watch import ClusterWatch
 
 from ruvera.election.entries import ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.evidence.messages import StoreEvidence
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
-from ruvera.node.lobby.cluster_watch import ClusterWatch
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.tickets import TicketPool
 from ruvera.node.lobby.traffic import TrafficMeter

@@ -2,11 +2,11 @@
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE, LobbyWaitReason
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
-from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE, LobbyWaitReason
 from ruvera.node.timing import LOBBY_TIMEOUT_S, MAX_HOLD_AGE_S, QUIET_PERIOD_S
 from ruvera.protocol.frames import Present, Waiting
 from ruvera.serialization import encode

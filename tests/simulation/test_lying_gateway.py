@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from tests.simulation.test_excuses import withhold_tickets
 
 from ruvera.protocol.frames import (
     Deal,
@@ -13,7 +14,6 @@ from ruvera.protocol.frames import (
 )
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.test_excuses import withhold_tickets
 from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
 
 GATEWAY = 2

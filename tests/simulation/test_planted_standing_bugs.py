@@ -4,8 +4,9 @@ import pytest
 
 from ruvera.election.deposit_entries import SetConfirmed
 from ruvera.election.entries import decode_entry
+from tests.simulation.final_checks import finish_election
 from tests.simulation.planted_standing_bugs import PLANTED_STANDING_BUGS
-from tests.simulation.standing_election import StandingElection, finish_standing_election
+from tests.simulation.standing_election import StandingElection
 from tests.simulation.violations import ViolationError
 
 EXPECTED_VIOLATIONS = {
@@ -39,7 +40,7 @@ def run_provoking_election():
         election.world.run_for(5)
         for trustee in election.trustees:
             trustee.network.rewrite_entry = lambda payload: payload
-        assert not finish_standing_election(election)
+        assert not finish_election(election)
 
 
 def test_scenario_passes_without_a_planted_bug():

@@ -4,13 +4,13 @@ from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
 from ruvera.node.submission import sign_entry
 from ruvera.node.timing import ROOT_TURN_S
@@ -184,7 +184,7 @@ def fail_reservation(election):
     opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, (VOTER,), ())
     for entry in (
         add_signature(election.configuration, opening, MALICIOUS_SERVER),
-        ClusterAborted(cluster_id, proof, (), ()),
+        ClusterAborted(cluster_id, proof),
     ):
         election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
         election.world.run_for(1)

@@ -3,11 +3,11 @@
 from unittest.mock import patch
 
 import pytest
-
 from ruvera.node.coordinator.exposure_prover import ExposureProver
+from ruvera.node.lobby.seating import WaitingVoter
+
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.seating import WaitingVoter
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts

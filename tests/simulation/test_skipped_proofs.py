@@ -5,17 +5,17 @@ from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
-
 from ruvera.ledger.incidents import IncidentCounts
-from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.exposure_prover import ExposureProver
+from ruvera.node.lobby.seating import WaitingVoter
+
+from ruvera.node.coordinator.dealing import CollectingDeals
 from ruvera.node.coordinator.finishing import Certifying, Releasing
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, StandbyRoster
 from ruvera.node.coordinator.roster_cache import MAX_ROSTER_COUNT
 from ruvera.node.evidence.messages import EvidenceResponse, StoreEvidence
 from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.seating import WaitingVoter
 from ruvera.node.submission import sign_entry
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection

@@ -12,14 +12,14 @@ from ruvera.election.entries import (
 from ruvera.node.coordinator.messages import AttestJoins, ForwardRequest, JoinsAttested
 from ruvera.node.lobby.messages import RequestExclusiveDeposit, StartCluster
 from ruvera.protocol import frames
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import (
     list_entries,
     list_roster_sizes,
     record_frames,
     record_messages,
 )
-from tests.simulation.standing_election import StandingElection, finish_standing_election
+from tests.simulation.standing_election import StandingElection
 
 RESERVE_SIZE = 12
 
@@ -149,7 +149,7 @@ def test_a_cluster_that_cannot_dissolve_is_aborted_after_20_s_of_a_live_ledger(e
     assert not list_entries(election, AbortRequested)
     deposits = election.get_state().deposits
     assert all(deposits.is_exposed(device.row.voter_index) for device in devices)
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     assert {device.row.voter_index for device in devices} <= set(election.list_set_voters())
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from tests.simulation.final_checks import finish_election
 from tests.simulation.standing_election import (
     PROMISED_STAY_S,
     StandingElection,
-    finish_standing_election,
 )
 
 YES, NO = 0, 1
@@ -17,7 +17,7 @@ def election(standing_election):
 
 
 def assert_all_counted(election):
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     voters = {device.row.voter_index for device in election.devices}
     assert election.get_state().ballot_count == len(voters)
 
@@ -83,7 +83,7 @@ def test_half_of_the_devices_vanish_in_a_rush(election: StandingElection):
         election.add_devices(5, spread_s=3, vanish_at=index / 8)
     devices = election.add_leaving_devices(40, spread_s=3)
     election.world.run_for(15)
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     state = election.get_state()
     assert all(state.get_receipt_index(device.row.voter_index) for device in devices)
 

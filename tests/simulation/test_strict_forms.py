@@ -3,6 +3,7 @@
 from contextlib import nullcontext
 
 import pytest
+from tests.simulation.test_excuses import recover_disks_from_before_the_receipts, withhold_tickets
 
 from ruvera.protocol.frames import RetryAfter
 from tests.simulation.election import SimulatedElection
@@ -10,7 +11,6 @@ from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.test_excuses import recover_disks_from_before_the_receipts, withhold_tickets
 from tests.simulation.test_malicious_servers import (
     FIRST_LEADER,
     create_election,

@@ -1,10 +1,10 @@
 """A coordinator that adds voters who never joined to the opening of a real cluster."""
 
 import pytest
-
-from ruvera.election.entries import ClusterOpened
 from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.surplus_reservations import report_surplus_reservations
+
+from ruvera.election.entries import ClusterOpened
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries
 from tests.simulation.test_coordinator_rules import BEFORE_DEAL

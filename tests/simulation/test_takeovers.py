@@ -88,7 +88,7 @@ def test_only_repeated_takeovers_from_several_coordinators_depose_the_leader(
         ]
         for payload in reversed(payloads) if create_entry is create_empty_opening else payloads:
             replica.submit(payload)
-        replica.submit(entries.encode_entry(entries.ClusterAborted(cluster_id, proof, (), ())))
+        replica.submit(entries.encode_entry(entries.ClusterAborted(cluster_id, proof)))
     election.world.run_for(1.5 * INTERVAL_S)
     assert election.get_state().abort_count == len(voters)
     assert (election.find_leader() != FIRST_LEADER) == is_deposed

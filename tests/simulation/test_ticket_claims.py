@@ -2,6 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.roster_sender import MAX_REFUSED_CLAIM_COUNT, RosterSender
 
 from ruvera.node.gateway.ticket_lock import TicketLock
 from ruvera.node.lobby.messages import (
@@ -14,7 +15,6 @@ from ruvera.node.lobby.messages import (
     Ticket,
 )
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.roster_sender import MAX_REFUSED_CLAIM_COUNT, RosterSender
 from ruvera.node.timing import QUIET_PERIOD_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode

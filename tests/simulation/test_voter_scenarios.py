@@ -2,9 +2,9 @@
 
 import pytest
 from msgspec.structs import replace
+from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 
 from ruvera.election.entries import ClusterReassigned, VotingTicked
-from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket

@@ -239,7 +239,7 @@ class ScriptedCluster:
         """Abort in the ledger and tell the members, who then send new joins."""
         voter_indexes = [voter.voter_index for voter in self.members.values()]
         self.ledger.open_cluster(voter_indexes, self.cluster_id)
-        entry = ClusterAborted(self.cluster_id, proof, (), ())
+        entry = ClusterAborted(self.cluster_id, proof)
         assert self.ledger.append_joint_entry(entry).is_accepted
         self.broadcast_frame(self.build_exclusion(), self.deals.deals)
 

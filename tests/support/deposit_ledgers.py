@@ -116,7 +116,7 @@ class DepositLedgerBuilder(LedgerBuilder):
 
     def abort_cluster(self, cluster_id: bytes) -> Verdict:
         """Abort a cluster without a dissolve proof, which exposes its voters."""
-        return self.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
+        return self.append_entry(entries.ClusterAborted(cluster_id))
 
 
 def create_restoration(ledger: LedgerBuilder) -> deposit_entries.SetRestored:

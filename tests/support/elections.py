@@ -66,7 +66,7 @@ def create_test_election(
     grace_s: float = DEFAULT_GRACE_S,
     fault_limit: int | None = None,
     questions: Sequence[Question] = (),
-    trustee_count: int = 0,
+    trustee_count: int = 4,
     trustee_threshold: int | None = None,
 ) -> TestElection:
     """Return an election that depends only on the arguments. Server i is in region i mod 4.
@@ -94,7 +94,7 @@ def create_test_election(
     )
     trustees = tuple(generate_trustee_identity(rng) for _ in range(trustee_count))
     if trustee_threshold is None:
-        trustee_threshold = compute_min_trustee_threshold(trustee_count) if trustees else 0
+        trustee_threshold = compute_min_trustee_threshold(trustee_count)
     manifest = Manifest(
         election_id=ELECTION_ID,
         questions=tuple(questions) or (question,),

@@ -52,9 +52,9 @@ def add_signature(
     entry: entries.SignedEntry,
     server_index: int,
 ) -> entries.SignedEntry:
-    """Return `entry` signed by `server_index`. With trustees, an opening gets attestations."""
+    """Return `entry` signed by `server_index`. An opening also gets attestations."""
     manifest = election.manifest
-    if manifest.trustees and isinstance(entry, entries.ClusterOpened) and not entry.attestations:
+    if isinstance(entry, entries.ClusterOpened) and not entry.attestations:
         fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
         digest = entries.compute_opening_digest(manifest.digest, *fields)
         attestations = sign_as_servers(election, digest, range(manifest.fault_limit + 1))
@@ -177,10 +177,6 @@ def get_state_fields(state: ElectionState) -> dict[str, object]:
         "amendments": state.amendments.entries,
         "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
         "trustee_key": vars(state.trustee_key),
-        "exposures": vars(state.exposures),
-        "failed_reservations": vars(state.failed_reservations),
-        "_absences": vars(state._absences),
-        "_reports": vars(state._reports),
         "_voters": vars(state._voters),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }
@@ -352,7 +348,7 @@ class LedgerBuilder:
         if self.state.grace_ended_index is None:
             self.end_grace()
         for cluster_id in list(self.state.open_clusters):
-            self.append_entry(entries.ClusterAborted(cluster_id, None, (), ()))
+            self.append_entry(entries.ClusterAborted(cluster_id))
         root = self.state.compute_closing_root()
         return self.append_joint_entry(entries.ElectionClosed(root=root))
 
@@ -401,11 +397,11 @@ def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     cluster_id, proof = ledger.create_dissolve_proof(10, 7)
     ledger.open_cluster(range(10), cluster_id)
     ledger.append_entry(entries.ClusterReassigned(cluster_id, 3, 1))
-    ledger.append_entry(entries.ClusterAborted(cluster_id, proof, (8, 9), (7,)))
+    ledger.append_entry(entries.ClusterAborted(cluster_id, proof, (8, 9)))
     ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10), [10, 0]))
     ledger.count_ballots(range(12), [5, 4], wall_time_s=1_800_000_000)
     ledger.count_ballots(range(12, 27), [7, 2], wall_time_s=1_900_000_000)
-    ledger.append_signed_entry(entries.AbortRequested(ledger.open_cluster(range(26, 40)), 0), 0)
+    ledger.open_cluster(range(26, 40))
     ledger.append_recovery(range(election.manifest.quorum))
     ledger.resume_voting()
     ledger.tick_voting(0, 4)

@@ -256,7 +256,7 @@ class MaliciousServer:
                 reassignment = entries.ClusterReassigned(entry.cluster_id, self.server_index, 1)
                 self._submit_entry(self._sign_record(reassignment))
             if ServerAttack.FORGE_TRANSITIONS in self._attacks:
-                abort = entries.ClusterAborted(entry.cluster_id, None, (), ())
+                abort = entries.ClusterAborted(entry.cluster_id)
                 self._submit_entry(self._sign_record(abort))
 
     def _sabotage_rounds(self) -> None:

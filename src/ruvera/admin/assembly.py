@@ -1,7 +1,6 @@
 """Assembles the manifest from the election file, the inventory, the public keys and the roll."""
 
 from collections import Counter
-from datetime import timedelta
 from pathlib import Path
 
 from ruvera.admin.election_file import ELECTION_EXAMPLE_VALUES, ElectionFile
@@ -12,13 +11,8 @@ from ruvera.admin.toml_file import load_toml
 from ruvera.election.browser_urls import list_browser_hosts
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.election.limits import MIN_SET_SIZE
-from ruvera.election.manifest import DEFAULT_GRACE_S, STANDING_GRACE_S, Manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, Manifest
 from ruvera.election.roll import Roll, verify_roll
-from ruvera.election.voting_rate import (
-    MIN_CASTS_PER_MINUTE,
-    compute_max_voting_period_s,
-    is_electorate_too_small,
-)
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
 
@@ -50,13 +44,12 @@ def assemble_manifest(
             f"{MIN_SET_SIZE} ballots"
         )
     source = load_roll_source(election_directory, roll)
-    default_grace_s = STANDING_GRACE_S if inventory.trustees else DEFAULT_GRACE_S
     manifest = Manifest(
         election_id=roll.election_id,
         questions=election.ballot_questions,
         opens_at_s=int(election.opens_at.timestamp()),
         closes_at_s=int(election.closes_at.timestamp()),
-        grace_s=default_grace_s if election.grace_s is None else election.grace_s,
+        grace_s=DEFAULT_GRACE_S if election.grace_s is None else election.grace_s,
         malicious_server_count=election.malicious_server_count,
         roll_size=roll.size,
         roll_root=roll.root,
@@ -107,8 +100,6 @@ def describe_tolerated_losses(manifest: Manifest) -> list[str]:
 def describe_trustees(manifest: Manifest) -> list[str]:
     """Return the lines that say what the trustees tolerate, and who can read what."""
     count, threshold = manifest.trustee_count, manifest.trustee_threshold
-    if not count:
-        return [f"Trustees: none, so a ballot counts only if {MIN_SET_SIZE} members vote together."]
     release_count = manifest.release_threshold
     if manifest.has_trustee_key:
         return [
@@ -127,7 +118,7 @@ def describe_trustees(manifest: Manifest) -> list[str]:
 
 
 def list_deployment_warnings(manifest: Manifest) -> list[str]:
-    """Return the weaknesses of the manifest's server layout and voting period, and omissions."""
+    """Return the weaknesses of the manifest's server layout and trustees, and omissions."""
     warnings = []
     if not manifest.help_contact:
         warnings.append("the election file has no help_contact, so the page shows none")
@@ -148,21 +139,12 @@ def list_deployment_warnings(manifest: Manifest) -> list[str]:
                 f"region {name!r} has {size} of {manifest.server_count} servers, so its loss stops "
                 "the election"
             )
-    if manifest.trustees and manifest.trustee_threshold == manifest.trustee_count:
+    if manifest.trustee_threshold == manifest.trustee_count:
         is_fatal = manifest.has_trustee_key
         effect = "loses the result" if is_fatal else "leaves all deposited ballots uncounted"
         warnings.append(
             f"the loss of any one trustee {effect}; "
             "name at least four trustees, with a trustee_threshold below their number"
-        )
-    period_s = manifest.closes_at_s - manifest.opens_at_s
-    if not manifest.trustees and is_electorate_too_small(manifest.roll_size, period_s):
-        period = timedelta(seconds=round(compute_max_voting_period_s(manifest.roll_size)))
-        warnings.append(
-            f"{manifest.roll_size:,} members cast fewer than {MIN_CASTS_PER_MINUTE} ballots a "
-            f"minute in this voting period. A ballot is saved only with {MIN_SET_SIZE - 1} others, "
-            "so members may wait for minutes and be told to vote again. Shorten the period to "
-            f"{period} (h:mm:ss), announce times at which to vote, or name trustees"
         )
     return warnings
 

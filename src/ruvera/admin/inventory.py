@@ -17,6 +17,7 @@ from ruvera.election.identity import (
     load_server_certificate,
 )
 from ruvera.election.manifest import (
+    MIN_TRUSTEE_COUNT,
     ServerInfo,
     TrusteeInfo,
     compute_min_trustee_threshold,
@@ -70,6 +71,12 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if len(self.servers) < MIN_SERVER_COUNT:
             raise InputError(
                 f"an election needs at least {MIN_SERVER_COUNT} servers, got {len(self.servers)}"
+            )
+        if len(self.trustees) < MIN_TRUSTEE_COUNT:
+            raise InputError(
+                f"an election needs at least {MIN_TRUSTEE_COUNT} trustees, got "
+                f'{len(self.trustees)}; name them above the servers, as in trustees = ["ana", '
+                '"ben", "cem", "dora"], and have each run `ruvera trustee generate-keys`'
             )
         owner_names: dict[str, str] = {}
         regions_by_label: dict[str, str] = {}
@@ -130,7 +137,7 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the stated threshold, or else the lowest safe one."""
         if self.trustee_threshold is not None:
             return self.trustee_threshold
-        return compute_min_trustee_threshold(len(self.trustees)) if self.trustees else 0
+        return compute_min_trustee_threshold(len(self.trustees))
 
     def load_trustees(self, public_key_directory: Path) -> tuple[TrusteeInfo, ...]:
         """Return the manifest's trustees, with keys from `public_key_directory`/NAME.json."""

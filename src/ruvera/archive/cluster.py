@@ -8,6 +8,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from ruvera.archive.amendments import StoredAmendment, verify_amendment
+from ruvera.archive.exposure import MIN_SET_SIZE, compute_required_unexposed
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.cluster import (
@@ -18,13 +19,11 @@ from ruvera.election.cluster import (
     compute_dissolve_digest,
     verify_member_signatures,
 )
-from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import verify_voter_keys
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-MIN_SET_SIZE = 10
 _MAX_CLUSTER_SIZE = 50
 _MIN_ACCOMPLICE_COUNT = 4
 

@@ -8,6 +8,7 @@ from ruvera.archive.amendments import StoredAmendment
 from ruvera.election import entries, record_lines
 from ruvera.election.amendments import VotingResumed
 from ruvera.election.checkpoint import hash_ledger_leaf
+from ruvera.election.cluster import DissolveProof
 from ruvera.election.entries import (
     Statements,
     UnixMs,
@@ -70,6 +71,29 @@ class RosterRecorded(Record, frozen=True, tag="roster_recorded"):
     roster: bytes
 
 
+class ExposureProved(Record, frozen=True, tag="exposure_proved"):
+    cluster_id: Bytes32
+    voter_indexes: VoterIndexes
+    roster: bytes
+    certificate: bytes
+
+
+class AbortRequested(Record, frozen=True, tag="abort_requested"):
+    cluster_id: Bytes32
+    requester: Index
+    absent_voters: VoterIndexes = ()
+    reported_voters: VoterIndexes = ()
+    signature: bytes = b""
+
+
+class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
+    cluster_id: Bytes32
+    dissolve_proof: DissolveProof | None
+    absent_voters: VoterIndexes
+    reported_voters: VoterIndexes
+    statements: Statements = ()
+
+
 class DowntimeReported(Record, frozen=True, tag="downtime_reported"):
     server: Index
     sequence: Index
@@ -109,17 +133,15 @@ _CommonEntry = (
     | ClusterOpened
     | entries.ClusterReassigned
     | SubtotalCommitted
-    | entries.ClusterAborted
+    | ClusterAborted
     | ElectionClosed
     | entries.DecryptionShared
 )
-_AddedInVersion2 = (
-    StoredAmendment | entries.AbortRequested | DowntimeReported | GraceStarted | GraceEnded
-)
+_AddedInVersion2 = StoredAmendment | AbortRequested | DowntimeReported | GraceStarted | GraceEnded
 _Version1Entry = entries.TermStarted | Rejoined | _CommonEntry
 _Version2Entry = ConsensusEntry | _CommonEntry | _AddedInVersion2 | RosterRecorded | ClosePrepared
 _Version3Entry = _CommonEntry | _AddedInVersion2 | VotingResumed | entries.OfficerWaived | Recovered
-_Version4Entry = entries.ExposureProved | entries.KeyShareConfirmed
+_Version4Entry = ExposureProved | entries.KeyShareConfirmed
 Entry = _Version2Entry | _Version3Entry | _Version4Entry
 
 _DECODERS = {
@@ -136,7 +158,7 @@ _FIELD_COUNTS: dict[tuple[int, type[Entry]], int] = {
     (1, ClusterOpened): 4,
     (1, entries.ClusterReassigned): 3,
     (1, SubtotalCommitted): 4,
-    (1, entries.ClusterAborted): 4,
+    (1, ClusterAborted): 4,
     (1, ElectionClosed): 1,
     (2, SubtotalCommitted): 5,
     (2, Recovered): 3,

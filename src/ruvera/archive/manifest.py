@@ -140,6 +140,9 @@ class ArchivedManifest(Manifest, frozen=True, kw_only=True, dict=True):
     def derive_voter_key(self, credential: Credential) -> SigningKey:
         return SigningKey(hash_fields("credential", credential.voter_index, credential.secret))
 
+    def _validate_trustees(self) -> None:
+        """Accept the lack of trustees, which began with version 4."""
+
     def _validate_roll_identifiers(self) -> None:
         if len(self.roll_root) not in (16, 32):
             raise InputError(f"roll_root has {len(self.roll_root)} bytes, expected 16 or 32")

@@ -14,12 +14,12 @@ from msgspec.structs import replace
 from ruvera.archive import entries as stored
 from ruvera.archive.amendments import StoredAmendment, find_conflict, verify_amendment
 from ruvera.archive.cluster import (
-    MIN_SET_SIZE,
     decode_certificate,
     get_commitment_digest_size,
     is_dissolved,
     verify_roster,
 )
+from ruvera.archive.exposure import MIN_SET_SIZE, is_balanced
 from ruvera.archive.state import ArchivedState
 from ruvera.crypto import threshold
 from ruvera.crypto.elgamal import encode_ciphertexts
@@ -30,7 +30,6 @@ from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind, VotingResumed, compute_resumption_digest
 from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
 from ruvera.election.entries import Verdict, compute_key_context, convert_to_ms
-from ruvera.election.exposure import is_balanced
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.state import Phase
@@ -285,7 +284,7 @@ def _verify_attestations(
 
 
 def _judge_abort_request(
-    state: ArchivedState, entry: entries.AbortRequested, version: int
+    state: ArchivedState, entry: stored.AbortRequested, version: int
 ) -> str | None:
     if (cluster := state.open_clusters.get(entry.cluster_id)) is None:
         return "cluster_not_open"
@@ -296,7 +295,7 @@ def _judge_abort_request(
 
 
 def _judge_abort(
-    state: ArchivedState, entry: entries.ClusterAborted, version: int
+    state: ArchivedState, entry: stored.ClusterAborted, version: int
 ) -> Verdict | str | None:
     if entry.cluster_id not in state.open_clusters:
         return "cluster_not_open"
@@ -320,7 +319,7 @@ def _judge_roster(state: ArchivedState, entry: stored.RosterRecorded, _version: 
 
 
 def _judge_exposure_proof(
-    state: ArchivedState, entry: entries.ExposureProved, _version: int
+    state: ArchivedState, entry: stored.ExposureProved, _version: int
 ) -> str | None:
     if (open_cluster := state.open_clusters.get(entry.cluster_id)) is None:
         return "cluster_not_open"
@@ -432,10 +431,10 @@ _RULES: dict[type[stored.Entry], tuple[Collection[Phase], _Judge]] = {
     stored.ClusterOpened: (_OPEN, _judge_cluster_opening),
     entries.ClusterReassigned: (_OPEN, _judge_reassignment),
     stored.SubtotalCommitted: (_OPEN, _judge_subtotal),
-    entries.AbortRequested: (_OPEN, _judge_abort_request),
-    entries.ClusterAborted: (_OPEN, _judge_abort),
+    stored.AbortRequested: (_OPEN, _judge_abort_request),
+    stored.ClusterAborted: (_OPEN, _judge_abort),
     stored.RosterRecorded: (_OPEN, _judge_roster),
-    entries.ExposureProved: (_OPEN, _judge_exposure_proof),
+    stored.ExposureProved: (_OPEN, _judge_exposure_proof),
     stored.DowntimeReported: (_OPEN, _judge_downtime),
     stored.GraceStarted: (_OPEN, _judge_grace_start),
     stored.GraceEnded: (_OPEN, _judge_grace_end),

@@ -4,10 +4,12 @@ from collections import Counter
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from ruvera.archive import entries as stored
 from ruvera.archive.amendments import StoredAmendment
+from ruvera.archive.failed_reservations import FailedReservations
+from ruvera.archive.incidents import IncidentCounts
 from ruvera.archive.manifest import ArchivedManifest
 from ruvera.archive.outages import OutageLog
 from ruvera.crypto.hashing import hash_fields
@@ -17,8 +19,6 @@ from ruvera.election.amendments import AmendmentKind, AmendmentLog, VotingResume
 from ruvera.election.checkpoint import verify_server_signature
 from ruvera.errors import VerificationError
 from ruvera.ledger import suspensions
-from ruvera.ledger.failed_reservations import FailedReservations
-from ruvera.ledger.incidents import IncidentCounts
 from ruvera.ledger.state import Phase
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 from ruvera.ledger.voters import NO_CLUSTER, VoterTable
@@ -38,10 +38,10 @@ class OpenCluster:
     reserved_voters: tuple[int, ...] = ()
     number: int = NO_CLUSTER
     prefix_digest: bytes = bytes(32)
-    opening: entries.ClusterOpened | None = None
+    opening: stored.ClusterOpened | None = None
     forger: int | None = None
     recorded_voters: tuple[int, ...] = ()
-    proof: entries.ExposureProved | None = None
+    proof: stored.ExposureProved | None = None
 
 
 class ArchivedState:
@@ -116,7 +116,7 @@ class ArchivedState:
                 self._open_cluster(entry, verdict)
             case stored.SubtotalCommitted():
                 self._count_subtotal(entry)
-            case entries.ClusterAborted():
+            case stored.ClusterAborted():
                 self._abort_cluster(entry.cluster_id, verdict)
             case entries.ClusterReassigned():
                 cluster = self.open_clusters.setdefault(
@@ -125,9 +125,9 @@ class ArchivedState:
                 cluster.coordinator, cluster.epoch = entry.coordinator, entry.epoch
             case stored.RosterRecorded():
                 self.open_clusters[entry.cluster_id].recorded_voters = entry.voter_indexes
-            case entries.ExposureProved():
+            case stored.ExposureProved():
                 self._record_exposure_proof(entry)
-            case entries.AbortRequested():
+            case stored.AbortRequested():
                 self.abort_requests.add(entry.cluster_id)
             case entries.KeyDealt():
                 self.dealings[entry.dealer] = entry.dealing
@@ -198,7 +198,7 @@ class ArchivedState:
             prefix_digest=hash_fields("ledger-prefix", self.election_key, self._amendments_digest),
         )
         if self.min_version > 1:
-            cluster.opening = entries.ClusterOpened(*astuple(entry))
+            cluster.opening = entry
             self.opening_counts[entry.coordinator] += 1
         if self.min_version == 2:
             digest = hash_fields(
@@ -211,7 +211,7 @@ class ArchivedState:
         if self.has_grace_started:
             self._grace_clusters.add(entry.cluster_id)
 
-    def _record_exposure_proof(self, entry: entries.ExposureProved) -> None:
+    def _record_exposure_proof(self, entry: stored.ExposureProved) -> None:
         cluster = self.open_clusters[entry.cluster_id]
         cluster.proof = entry
         has_surplus = not entry.certificate and not set(entry.voter_indexes) >= set(
@@ -259,7 +259,7 @@ class ArchivedState:
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
             if self.min_version == 3:
-                self.failed_reservations.add_failures(cluster.opening, freed_voters, self.size)
+                self.failed_reservations.add_failures(cluster.opening.coordinator, freed_voters)
         self.cluster_end_indexes[cluster_id] = self.size
         self.voters.end_cluster(cluster.number, freed_voters, self.size)
 

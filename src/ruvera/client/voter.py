@@ -5,7 +5,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import aclosing, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from itertools import islice
 from math import ceil
 from random import Random, SystemRandom
@@ -31,8 +31,6 @@ from ruvera.protocol.frames import WaitReason
 from ruvera.protocol.outcome import (
     CastResult,
     build_result,
-    build_slow_storage_message,
-    get_slow_storage_remedy,
 )
 from ruvera.protocol.welcome import BallotStatus
 
@@ -43,8 +41,6 @@ DEAL_COMPUTE_TIME_S = 0.02
 IDLE_TIMEOUT_S = 1800.0
 # An earlier receipt needs f further servers. The surplus covers a failed region.
 LOOK_UP_FACTOR = 1.5
-# A cluster waits at most this long for a deal, which follows one write.
-MAX_WRITE_TIME_S = 10.0
 # For the servers' confirmation of a stored receipt.
 RECEIPT_CHECK_TIMEOUT_S = 30.0
 # With CAST_TIMEOUT_S, this stays under 5 minutes.
@@ -166,7 +162,7 @@ class VoterClient:
                         while self._result is None:
                             await self._start_task()
                 # The deadline may pass while the connection closes, after the result.
-                return self._name_slow_storage(self._result or self._finish_cast())
+                return self._result or self._finish_cast()
             finally:
                 # Without a gateway, no heartbeat has recorded a step of the wall clock.
                 self._apply_step(Step(self.device.update_cast_time()))
@@ -245,13 +241,11 @@ class VoterClient:
     async def _wait_until_durable(self) -> bool:
         """Return whether the frames of the latest step may be sent.
 
-        With trustees, a failed write limits the device to a deposit, which needs no stored state.
+        A failed write limits the device to a deposit, which needs no stored state.
         """
         try:
             await self._writer.wait_until_durable()
         except RuveraError as error:
-            if not self._manifest.trustees:
-                raise
             if not self._has_failed_write:
                 logger.warning("%s; this ballot is deposited without a stored state", error)
                 self._has_failed_write = True
@@ -261,16 +255,7 @@ class VoterClient:
 
     def _build_hello(self, gateway: Gateway) -> bytes:
         """Return a Hello that states the time of a deal, including the write that precedes it."""
-        write_time_s = self._writer.write_time_s
-        if write_time_s >= MAX_WRITE_TIME_S:
-            logger.warning(
-                "a write of the device state took %.0f s, but a cluster waits only %.0f s; "
-                "if this ballot is not saved, vote again %s",
-                write_time_s,
-                MAX_WRITE_TIME_S,
-                get_slow_storage_remedy(self.device.is_exposed),
-            )
-        response_time_s = gateway.round_trip_s + DEAL_COMPUTE_TIME_S + write_time_s
+        response_time_s = gateway.round_trip_s + DEAL_COMPUTE_TIME_S + self._writer.write_time_s
         return self.device.build_hello(round(1000 * response_time_s))
 
     async def _handle_frame(self, link: GatewayLink, gateway: Gateway, frame: bytes) -> bool:
@@ -349,17 +334,6 @@ class VoterClient:
 
     def _finish_cast(self) -> CastResult:
         return self._apply_step(self.device.give_up()).result or build_result("no_receipt")
-
-    def _name_slow_storage(self, result: CastResult) -> CastResult:
-        """A gateway refuses every expired cast as too_few_voters, even one that missed rosters."""
-        is_slow = self._writer.write_time_s >= MAX_WRITE_TIME_S
-        if (
-            result.reason == "too_few_voters"
-            and is_slow
-            and len(self.device.commitment_digests) > 1
-        ):
-            return replace(result, message=build_slow_storage_message(self.device.is_exposed))
-        return result
 
     def _apply_step(self, step: Step) -> Step:
         """Start to persist the state of `step`. Await the write before sending any frame."""

@@ -117,7 +117,7 @@ class ElectionOpened(Record, frozen=True, tag="election_opened"):
 class ClusterOpened(Record, frozen=True, tag="cluster_opened"):
     """Reserves the free voters among `voter_indexes`. The verdict lists the others.
 
-    `lobby` formed the roster; None means the coordinator, who signs the entry. With trustees,
+    `lobby` formed the roster; None means the coordinator, who signs the entry. The
     `attestations` state that each voter's roll key, or one of `granted_keys`, signed its join.
     """
 
@@ -171,38 +171,16 @@ class SubtotalCommitted(Record, frozen=True, tag="subtotal_committed"):
     prefix_digest: Bytes32
 
 
-class ExposureProved(Record, frozen=True, tag="exposure_proved"):
-    """Proves that `voter_indexes` joined the cluster, and that its sum has no other ballot.
-
-    They are the members of the encoded Roster frame or, with an encoded Certificate, of its set.
-    """
-
-    cluster_id: Bytes32
-    voter_indexes: VoterIndexes
-    roster: bytes
-    certificate: bytes
-
-
-class AbortRequested(Record, frozen=True, tag="abort_requested"):
-    """The coordinator's or the leader's request to abort a cluster without a dissolve proof."""
-
-    cluster_id: Bytes32
-    requester: Index
-    absent_voters: VoterIndexes = ()
-    reported_voters: VoterIndexes = ()
-    signature: bytes = b""
-
-
 class ClusterAborted(Record, frozen=True, tag="cluster_aborted"):
     """Frees a cluster's voters.
 
-    Without a valid `dissolve_proof` it needs `statements` that it has stalled.
+    Without a valid `dissolve_proof` it needs `statements` that it has stalled. The devices of
+    `absent_voters` change their gateways.
     """
 
     cluster_id: Bytes32
-    dissolve_proof: DissolveProof | None
-    absent_voters: VoterIndexes
-    reported_voters: VoterIndexes
+    dissolve_proof: DissolveProof | None = None
+    absent_voters: VoterIndexes = ()
     statements: Statements = ()
 
 
@@ -288,9 +266,7 @@ Entry = (
     | OfficerWaived
     | ClusterOpened
     | ClusterReassigned
-    | ExposureProved
     | SubtotalCommitted
-    | AbortRequested
     | ClusterAborted
     | VotingTicked
     | GraceStarted
@@ -303,7 +279,7 @@ Entry = (
     | TrusteeKeyEntry
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
-SignedEntry = ClusterOpened | ClusterReassigned | AbortRequested
+SignedEntry = ClusterOpened | ClusterReassigned
 # The entries that carry several servers' signatures on `compute_statement_digest`.
 JointEntry = (
     ElectionOpened

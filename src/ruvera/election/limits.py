@@ -10,6 +10,8 @@ from ruvera.election.manifest import Manifest
 
 MIN_SET_SIZE = 10
 MAX_CLUSTER_SIZE = 50
+# The dropouts that a roster or a dissolve should survive.
+SPARE_MEMBER_COUNT = 2
 # Fewer malicious members cannot certify two sets, or both dissolve a cluster and complete it.
 MIN_ACCOMPLICE_COUNT = 4
 # The bytes by which a subtotal names each ballot, which every server receives. A digest only
@@ -19,7 +21,7 @@ COMMITMENT_DIGEST_SIZE = 16
 MAX_SET_SIZE = 1000
 MAX_DEPOSIT_BATCH_SIZE = 50
 MAX_EVIDENCE_BYTES = 4 * 2**20
-# With trustees, the clusters that may reserve one voter.
+# The clusters that may reserve one voter.
 MAX_RESERVATION_COUNT = 3
 # Bounds the join header, keys, signature and framing of one deposit or trustee in a set's evidence.
 _EVIDENCE_OVERHEAD_BYTES = 640
@@ -47,7 +49,7 @@ def compute_confirmation_quorum(member_count: int) -> int:
 
 def compute_max_subtotal_bytes(manifest: Manifest) -> int:
     """Return the limit of a subtotal's ledger entry, which has two points for each slot."""
-    set_bytes = _SUBTOTAL_BYTES_PER_VOTER * MAX_SET_SIZE if manifest.trustees else 0
+    set_bytes = _SUBTOTAL_BYTES_PER_VOTER * MAX_SET_SIZE
     return 8192 + set_bytes + 2 * POINT_SIZE * manifest.slot_count
 
 

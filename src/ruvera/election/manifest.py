@@ -27,15 +27,15 @@ MANIFEST_FILE = "manifest.json"
 MAX_SLOT_COUNT = 128
 MAX_OPTION_COUNT = MAX_SLOT_COUNT + 1
 MAX_SERVER_COUNT = 1000
+MIN_TRUSTEE_COUNT = 2
 MAX_TRUSTEE_COUNT = 15
 MAX_OPERATOR_NAME_LENGTH = 100
 MAX_ROLL_SIZE = 2**24
 ROLL_HASH_SIZE = 16
 ELECTION_ID_SIZE = 16
 MAX_MANIFEST_BYTES = 4 * 2**20
-DEFAULT_GRACE_S = 300
-# The default with trustees. The last reserve gets its receipts after it, and within five minutes.
-STANDING_GRACE_S = 260
+# The last reserve gets its receipts after the grace, and within five minutes.
+DEFAULT_GRACE_S = 260
 MAX_GRACE_S = 3600
 _SERVER_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,62}")
 
@@ -79,7 +79,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     `election_id` is the roll's. `case_sensitive_ids` tells how members' IDs are compared.
     `time_zone` is the officer's: an IANA name, or a UTC offset such as "+01:00".
     `browser_url` is the template of the servers' URLs for browsers, or empty if it is unknown.
-    `trustee_threshold` of the `trustees` confirm each set. Without trustees, the file omits both.
+    `trustee_threshold` of the `trustees` confirm each set.
     `operator_names` has the operator of each server, and is empty if they are unknown. With
     `has_trustee_key`, the trustees hold a part of the election key. The file omits both defaults.
     """
@@ -111,10 +111,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def __post_init__(self) -> None:
         validate_slot_count(self.questions)
         _validate_servers(self.servers, len(self.region_names))
-        if self.trustees or self.trustee_threshold:
-            _validate_trustees(self.trustees, self.trustee_threshold, self.servers)
-        if self.has_trustee_key and not self.trustees:
-            raise InputError("has_trustee_key is true, but the election has no trustees")
+        self._validate_trustees()
         if self.operator_names:
             _validate_operator_names(self.operator_names, self.server_count)
         if not self.opens_at_s < self.closes_at_s:
@@ -213,6 +210,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         """Return the key of `credential` in this election."""
         return credential.derive_signing_key(self.election_id)
 
+    def _validate_trustees(self) -> None:
+        _validate_trustees(self.trustees, self.trustee_threshold, self.servers)
+
     def _validate_roll_identifiers(self) -> None:
         for name, expected_size in ("election_id", ELECTION_ID_SIZE), ("roll_root", ROLL_HASH_SIZE):
             if (size := len(getattr(self, name))) != expected_size:
@@ -222,8 +222,6 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 def encode_manifest(manifest: Manifest) -> bytes:
     """Return the canonical content of the manifest file."""
     document = msgspec.to_builtins(manifest)
-    if not manifest.trustees:
-        del document["trustees"], document["trustee_threshold"]
     for field_name in ("operator_names", "has_trustee_key"):
         if not document[field_name]:
             del document[field_name]
@@ -290,8 +288,10 @@ def _validate_trustees(
     trustees: tuple[TrusteeInfo, ...], threshold: int, servers: tuple[ServerInfo, ...]
 ) -> None:
     count = len(trustees)
-    if not 2 <= count <= MAX_TRUSTEE_COUNT:
-        raise InputError(f"an election needs 2 to {MAX_TRUSTEE_COUNT} trustees, got {count}")
+    if not MIN_TRUSTEE_COUNT <= count <= MAX_TRUSTEE_COUNT:
+        raise InputError(
+            f"an election needs {MIN_TRUSTEE_COUNT} to {MAX_TRUSTEE_COUNT} trustees, got {count}"
+        )
     if not (min_threshold := compute_min_trustee_threshold(count)) <= threshold <= count:
         raise InputError(
             f"trustee_threshold is {threshold}; {count} trustees need {min_threshold} to {count}"

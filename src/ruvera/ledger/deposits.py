@@ -177,6 +177,10 @@ class DepositState:
         """Return whether the uncounted voter was in a cluster that ended without a proof."""
         return voter_index in self._exposed_voters
 
+    def has_failed_reservation(self, voter_index: int) -> bool:
+        """Return whether a cluster has reserved the uncounted voter, and has ended."""
+        return self._failed_reservation_counts[voter_index] > 0
+
     def is_barred(self, voter_index: int, granted_key: bytes) -> bool:
         """Return whether a deposit under this key of the voter was voided."""
         return (voter_index, granted_key) in self._barred_keys

@@ -2,10 +2,9 @@
 
 from array import array
 from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from copy import copy
 from enum import Enum
-from itertools import takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -34,7 +33,6 @@ from ruvera.election.deposit_entries import (
     compute_set_id,
 )
 from ruvera.election.entries import (
-    AbortRequested,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
@@ -43,7 +41,6 @@ from ruvera.election.entries import (
     ElectionClosed,
     ElectionOpened,
     Entry,
-    ExposureProved,
     GraceEndBounded,
     GraceEnded,
     GraceStarted,
@@ -66,14 +63,11 @@ from ruvera.election.result import Tally, build_tally
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.deposits import DepositState, OpenSet
-from ruvera.ledger.failed_reservations import FailedReservations
-from ruvera.ledger.incidents import IncidentCounts
 from ruvera.ledger.pending_deposits import AvailableCounts, RecordedDeposit
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
     STALL_SCORE,
     SUBTOTALS_PER_DISCOUNT,
-    SUSPENSION_SCORE,
     FailureScores,
 )
 from ruvera.ledger.ticks import GraceTicks, VotingTicks
@@ -82,12 +76,6 @@ from ruvera.ledger.trustee_key import TrusteeKeyState
 from ruvera.ledger.voters import NO_CLUSTER, VoterTable
 from ruvera.serialization import Record
 
-# An abort names the most reported dealers first. Any others are reported in their next cluster.
-MAX_REPORTS_PER_ABORT = 4
-# The first ballots of the election and of its grace, whose clusters all need an ExposureProved. A
-# falsely exposed voter may find no companions then. Later, the proofs would fill the ledger.
-PROVED_BALLOT_COUNT = 1000
-
 _MUTABLE_TYPES = (
     dict,
     list,
@@ -95,8 +83,6 @@ _MUTABLE_TYPES = (
     array,
     AmendmentLog,
     DepositState,
-    FailedReservations,
-    IncidentCounts,
     EncryptedTotal,
     TrusteeKeyState,
     TurnoutHistogram,
@@ -118,8 +104,6 @@ class OpenCluster(Record, frozen=True):
 
     An adopted cluster has no `opening`. `prefix_digest` is that of the state at the opening, from
     which on the keys of `reserved_voters` cannot change. `number` is its key in the VoterTable.
-    `proved_voters` are the reserved ones of the latest ExposureProved, and `is_set_proved` is
-    whether that entry has a certificate. With `needs_proof`, no budget replaces that entry.
     """
 
     coordinator: int
@@ -131,13 +115,6 @@ class OpenCluster(Record, frozen=True):
     number: int = NO_CLUSTER
     opened_index: int | None = None
     amendment_count: int = 0
-    proved_voters: tuple[int, ...] | None = None
-    is_set_proved: bool = False
-    needs_proof: bool = False
-
-    def has_unproved_surplus(self, roster_voters: Iterable[int]) -> bool:
-        """Return whether a proof of the roster of `roster_voters` would suspend the opener."""
-        return self.proved_voters is None and not set(roster_voters) >= set(self.reserved_voters)
 
 
 class Recovery(NamedTuple):
@@ -193,7 +170,6 @@ class ElectionState:
         self.prefix_digest = b""
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
-        self.abort_requests: dict[bytes, AbortRequested] = {}
         # These four cover the clusters that have a ClusterOpened entry.
         self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
         self.opened_cluster_count = 0
@@ -207,10 +183,6 @@ class ElectionState:
 
         self._voters = VoterTable(manifest.roll_size)
         self.deposits = DepositState(manifest)
-        self._absences = IncidentCounts(manifest)
-        self._reports = IncidentCounts(manifest)
-        self.exposures = IncidentCounts(manifest)
-        self.failed_reservations = FailedReservations(manifest.fault_limit)
 
         self.voting_ticks = VotingTicks(manifest.opens_at_s)
         self.grace_ticks = GraceTicks()
@@ -275,17 +247,6 @@ class ElectionState:
         has_clusters_ended = self.grace_ended_index is not None and not self.open_clusters
         return has_clusters_ended and self.deposits.is_settled
 
-    def needs_roster_proof(self, voters: Iterable[int]) -> bool:
-        """Return whether a new cluster of `voters` can release a sum only after its ExposureProved.
-
-        An invented cluster must not add a second exposure, which needs 20 companions.
-        """
-        is_grace = self.grace_started_index is not None
-        ballot_count = self.grace_ballot_count if is_grace else self.ballot_count
-        has_exposed_voter = not self.exposures.counts.keys().isdisjoint(voters)
-        is_early = ballot_count < PROVED_BALLOT_COUNT
-        return not self.manifest.trustees and (is_early or has_exposed_voter)
-
     def compute_grace_end_s(self) -> float:
         """Return the Unix time at which the grace ended. Until it is used, that is its limit."""
         pause_s = self.grace_ticks.compute_pause_s(convert_to_ms(self.manifest.grace_s))
@@ -338,8 +299,7 @@ class ElectionState:
         A seat would make that deposit a fallback. If its cluster stalled, it might never count.
         """
         return (
-            bool(self.manifest.trustees)
-            and self.is_free(voter_index)
+            self.is_free(voter_index)
             and not self.has_deposit(voter_index)
             and self.deposits.pending.exclusive_count < MIN_SET_SIZE
         )
@@ -378,43 +338,8 @@ class ElectionState:
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` whom no cluster can reserve now."""
         voters = self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
-        if not self.manifest.trustees:
-            return voters
         is_excluded = self.deposits.is_excluded_from_clusters
         return [voter for voter in voter_indexes if voter in voters or is_excluded(voter)]
-
-    def get_exposure_count(self, voter_index: int, stated_count: int) -> int:
-        """Return the voter's exposure count. A join's `stated_count` omits other devices."""
-        return max(stated_count, self.exposures.counts.get(voter_index, 0))
-
-    def is_exposure_covered(self, cluster_id: bytes) -> bool:
-        """Return whether an abort would count the exposure of every voter in the cluster's sum.
-
-        Once true, it stays so while the cluster is open: older clusters have the budget first.
-        """
-        if (cluster := self.open_clusters.get(cluster_id)) is None:
-            return False
-        if self.manifest.trustees or cluster.opening is None or cluster.proved_voters is not None:
-            return True
-        if cluster.needs_proof:
-            return False
-        coordinator = cluster.opening.coordinator
-        reserved_count = sum(
-            len(older.reserved_voters)
-            for older in takewhile(lambda item: item is not cluster, self.open_clusters.values())
-            if older.opening is not None
-            and older.opening.coordinator == coordinator
-            and older.proved_voters is None
-        )
-        return self.exposures.has_budget(coordinator, len(cluster.reserved_voters), reserved_count)
-
-    def get_absence_count(self, voter_index: int) -> int:
-        """Return how many clusters recorded the voter as absent."""
-        return self._absences.counts[voter_index]
-
-    def get_report_count(self, voter_index: int) -> int:
-        """Return how many clusters recorded the voter as reported."""
-        return self._reports.counts[voter_index]
 
     def list_retained_indexes(self) -> list[int]:
         """Return the accepted entries, but none of ticks, subtotals, deposits or past openings."""
@@ -518,10 +443,6 @@ class ElectionState:
                 self.election_key = Point.decode(entry.election_key)
                 self.opened_index = self.size
                 self._update_prefix_digest()
-            case ExposureProved():
-                self._record_exposure_proof(entry)
-            case AbortRequested():
-                self.abort_requests[entry.cluster_id] = entry
             case TermStarted():
                 self.term = max(self.term, entry.term)
             case RollbackReported():
@@ -543,7 +464,7 @@ class ElectionState:
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
                 self.unconfirmed_recovery = None
                 # Trustees accept the voters of a dropped set only after the officer's resumption.
-                if self.is_officer_waived and self.manifest.trustees:
+                if self.is_officer_waived:
                     self.deposits.abandon_deposits(self.size)
             case ElectionClosed():
                 self.phase = Phase.CLOSED
@@ -564,13 +485,10 @@ class ElectionState:
         self.reported_digests = []
         self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
         # Clearing a fallback check could reopen a total whose root the servers have signed.
-        if self.manifest.trustees and not self.is_total_final:
+        if not self.is_total_final:
             self.deposits.pending.clear_checks()
             for cluster_id, cluster in list(self.open_clusters.items()):
                 self._end_cluster(cluster_id, cluster.reserved_voters, is_exposing=True)
-        for cluster_id, cluster in self.open_clusters.items():
-            # The recovery may have dropped its proof.
-            self.open_clusters[cluster_id] = replace(cluster, needs_proof=False)
         is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
         if is_amendable:
             self.unconfirmed_recovery, self.is_officer_waived = entry, False
@@ -596,8 +514,7 @@ class ElectionState:
         if verdict.unreserved_voters:
             voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
         number = self._voters.reserve_voters(cluster_id, voters)
-        if self.manifest.trustees:
-            self.deposits.reserve_voters(voters)
+        self.deposits.reserve_voters(voters)
         self.opened_cluster_count += 1
         self.opening_counts[entry.coordinator] += 1
         self.open_clusters[cluster_id] = OpenCluster(
@@ -610,7 +527,6 @@ class ElectionState:
             number,
             self.size,
             len(self.amendments.entries),
-            needs_proof=self.needs_roster_proof(voters),
         )
         if self.grace_started_index is not None:
             self._grace_clusters.add(entry.cluster_id)
@@ -621,17 +537,6 @@ class ElectionState:
         self.open_clusters[entry.cluster_id] = replace(
             cluster, coordinator=entry.coordinator, epoch=entry.epoch
         )
-
-    def _record_exposure_proof(self, entry: ExposureProved) -> None:
-        cluster = self.open_clusters[entry.cluster_id]
-        voters = tuple(voter for voter in cluster.reserved_voters if voter in entry.voter_indexes)
-        self.open_clusters[entry.cluster_id] = replace(
-            cluster, proved_voters=voters, is_set_proved=bool(entry.certificate)
-        )
-        has_surplus = not entry.certificate and voters != cluster.reserved_voters
-        if has_surplus and cluster.opening:
-            coordinator = cluster.opening.coordinator
-            self._failure_scores = self._failure_scores.add_failure(coordinator, SUSPENSION_SCORE)
 
     def _count_subtotal(self, entry: SubtotalCommitted) -> None:
         subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
@@ -656,15 +561,11 @@ class ElectionState:
         absent_voters: Collection[int] = ()
         if len(cluster.reserved_voters) > len(voters):
             absent_voters = set(cluster.reserved_voters).difference(voters)
-            self._absences.add_incidents(cluster.opening, absent_voters)
         self._end_cluster(cluster_id, absent_voters)
 
     def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
         cluster = self.open_clusters[entry.cluster_id]
-        opening, voters = cluster.opening, set(cluster.reserved_voters)
-        if not verdict.is_dissolved and not self.manifest.trustees:
-            self._expose_voters(entry.cluster_id)
-        if opening is not None:
+        if (opening := cluster.opening) is not None:
             servers = [opening.coordinator, opening.lobby]
             score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
             for server in dict.fromkeys(servers):
@@ -672,17 +573,6 @@ class ElectionState:
                     self._failure_scores = self._failure_scores.add_failure(server, score)
             self.abort_count += 1
         self._end_cluster(entry.cluster_id, cluster.reserved_voters, not verdict.is_dissolved)
-        self._absences.add_incidents(opening, voters.intersection(entry.absent_voters))
-        reported_voters = entry.reported_voters[:MAX_REPORTS_PER_ABORT]
-        self._reports.add_incidents(opening, voters.intersection(reported_voters))
-
-    def _expose_voters(self, cluster_id: bytes) -> None:
-        """Count an abort without a dissolve proof. Proved voters need no budget."""
-        cluster = self.open_clusters[cluster_id]
-        if cluster.proved_voters is not None:
-            self.exposures.add_incidents(None, cluster.proved_voters)
-        elif self.is_exposure_covered(cluster_id):
-            self.exposures.add_incidents(cluster.opening, cluster.reserved_voters)
 
     def _end_cluster(
         self, cluster_id: bytes, freed_voters: Collection[int], is_exposing: bool = False
@@ -691,12 +581,8 @@ class ElectionState:
         cluster = self.open_clusters.pop(cluster_id)
         if cluster.opening is not None:
             self.opening_counts[cluster.opening.coordinator] -= 1
-            if self.manifest.trustees:
-                self.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
-            elif freed_voters:
-                self.failed_reservations.add_failures(cluster.opening, freed_voters, self.size)
+            self.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
         self._cluster_end_indexes[cluster_id] = self.size
-        self.abort_requests.pop(cluster_id, None)
         self._grace_clusters.discard(cluster_id)
         self._voters.end_cluster(cluster.number, freed_voters, self.size)
 

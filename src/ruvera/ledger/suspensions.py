@@ -1,7 +1,7 @@
 """Which servers may not form or open clusters, because too many of theirs have failed.
 
-The scores miss dropped tickets, a roster that never opens, and surplus reservations that end
-before their proof commits. A successor's sabotage is charged to the first coordinator.
+The scores miss dropped tickets, and a roster that never opens. A successor's sabotage is charged to
+the first coordinator.
 """
 
 from typing import NamedTuple

@@ -11,7 +11,6 @@ from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.roster_store import RosterStore
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.deposits.services import DepositServices
 from ruvera.node.evidence.fetcher import EvidenceFetcher
@@ -25,7 +24,6 @@ from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.omission_watch import OmissionWatch
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.standing_lobby import StandingLobby
 from ruvera.node.mirror_service import MirrorService
 from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
@@ -62,25 +60,13 @@ class TallyNode:
         self.deposits = DepositServices(context, placement, self.lifecycle)
         self.trustee_service = self.deposits.trustee_service
         self.mirror_service = MirrorService(context, self.evidence_repair)
-        rosters = RosterCache(context, RosterStore(context))
+        rosters = RosterCache(context)
         self.gateway = Gateway(
             context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
         )
-        self.lobby = (
-            StandingLobby(context, placement, self.clock)
-            if manifest.trustees
-            else Lobby(context, placement, rosters, self.clock, lambda: self.gateway.is_overloaded)
-        )
-        self.coordinator = Coordinator(
-            context,
-            placement,
-            self.evidence,
-            rosters,
-            self.clock,
-            lambda: self.gateway.is_overloaded,
-            lambda cluster_id: self.supervisor.get_cluster_age_s(cluster_id),
-        )
-        self.supervisor = Supervisor(context, self.clock, placement.companions, rosters)
+        self.lobby = Lobby(context, placement, self.clock)
+        self.coordinator = Coordinator(context, placement, self.evidence, rosters, self.clock)
+        self.supervisor = Supervisor(context)
         self.omission_watch = OmissionWatch(context, placement, self.clock)
 
     def start(self) -> None:

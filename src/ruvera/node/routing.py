@@ -24,9 +24,6 @@ RoutedMessage = (
     lobby_messages.SubmitTickets
     | lobby_messages.WithdrawTicket
     | lobby_messages.RequestExclusiveDeposit
-    | lobby_messages.HandOverLapses
-    | lobby_messages.CompanionsWaiting
-    | lobby_messages.OldCastSeated
     | lobby_messages.StartCluster
     | lobby_messages.ClaimTickets
     | lobby_messages.ClaimReply

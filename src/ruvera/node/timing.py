@@ -31,25 +31,13 @@ CLAIM_TIMEOUT_S = ROSTER_TIMEOUT_S - PEER_TIMEOUT_S
 TICKET_REFRESH_INTERVAL_S = 2 * FAILURE_DETECTION_S
 # A ticket outlives one lost refresh.
 TICKET_LIFETIME_S = 2 * (TICKET_REFRESH_INTERVAL_S + PEER_TIMEOUT_S)
-# Devices that cast together, or fail over together, reach the root lobby within this time.
-ARRIVAL_SPREAD_S = DEVICE_TIMEOUT_S / 2
-# Every casting device that can reach a server arrives within this time.
-QUIET_PERIOD_S = MAX_RECONNECT_DELAY_S + DEVICE_TIMEOUT_S
 # The root lobby moves after this time, so a server that ignores tickets only delays them.
-ROOT_TURN_S = QUIET_PERIOD_S + DEVICE_TIMEOUT_S
+ROOT_TURN_S = MAX_RECONNECT_DELAY_S + 2 * DEVICE_TIMEOUT_S
 ROUND_TIMEOUT_S = CAST_DEADLINE_S / 5
-# After an abort, the members still have half of their deadline for another cluster.
-CLUSTER_TIMEOUT_S = CAST_DEADLINE_S / 2
-# A cluster that forms this long before the close may still send its members back in the grace.
+# The last deposits wait for the end of the grace, so sets open sooner this long before the close.
 CLOSING_PERIOD_S = ROUND_TIMEOUT_S
-# After this wait, a gateway tells a voter without a seat to vote again.
-LOBBY_TIMEOUT_S = CAST_DEADLINE_S - ROUND_TIMEOUT_S / 2
 # A device that gets its seat later may give up during the round, and so stall its cluster.
 LAST_SEAT_WAIT_S = CAST_TIMEOUT_S - DEVICE_TIMEOUT_S
-# The root lobby seats a cast of this age, so that its roster precedes the gateway's timeout.
-MAX_HOLD_AGE_S = LOBBY_TIMEOUT_S - DEVICE_TIMEOUT_S
-# A cast of this age has just the time for an abort and one more cluster.
-LAST_ABORT_AGE_S = MAX_HOLD_AGE_S - ROOT_TURN_S
 
 
 def verify_ascending(*durations_s: float) -> None:
@@ -68,14 +56,10 @@ verify_ascending(
     FAILURE_DETECTION_S,
     ROSTER_TIMEOUT_S,
     TICKET_REFRESH_INTERVAL_S,
-    ARRIVAL_SPREAD_S,
     TICKET_LIFETIME_S,
     DEVICE_TIMEOUT_S,
-    QUIET_PERIOD_S,
     ROOT_TURN_S,
     CLOSING_PERIOD_S,
-    MAX_HOLD_AGE_S,
-    LOBBY_TIMEOUT_S,
     LAST_SEAT_WAIT_S,
     CAST_DEADLINE_S,
 )

@@ -35,14 +35,11 @@ from ruvera.protocol.evidence import (
 from ruvera.protocol.frames import (
     Certificate,
     Deal,
-    DealerCommitments,
     Join,
     MemberSignatures,
     Proposal,
     Release,
-    SignedCommitments,
 )
-from ruvera.protocol.join import verify_sealed_ballot
 from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
 from ruvera.protocol.shares import get_share, verify_deal_signature
 from ruvera.protocol.sizes import compute_share_size
@@ -61,7 +58,6 @@ class DealCollector:
         self._nonce = nonce
         self._joins = joins
         self._dealers: dict[int, Dealer] = {}
-        self._signed_commitments: dict[int, SignedCommitments] = {}
         self._coefficients: dict[int, list[Point]] = {}
 
     def add_deal(self, position: int, deal: Deal) -> None:
@@ -81,24 +77,11 @@ class DealCollector:
             raise VerificationError(f"deal of position {position} does not share its ballot")
         self.deals[position] = deal
         self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
-        self._signed_commitments[position] = SignedCommitments(
-            position, deal.commitments, deal.signature, shares_digest
-        )
         self._coefficients[position] = coefficients
 
     def list_voters_except(self, positions: Container[int]) -> tuple[int, ...]:
         """Return the members who are not at `positions`."""
         return tuple(voter for voter, item in self.positions.items() if item not in positions)
-
-    def list_invalid_ballots(self, election_key: Point) -> list[int]:
-        """Return the positions whose ballots do not verify."""
-        positions = []
-        for position, join in enumerate(self._joins, 1):
-            try:
-                verify_sealed_ballot(self._manifest, election_key, join.header, join.ballot)
-            except VerificationError:
-                positions.append(position)
-        return positions
 
     def build_draft(self, positions: Sequence[int]) -> Draft:
         """Return the draft for the set `positions`, which must be ascending."""
@@ -114,12 +97,6 @@ class DealCollector:
             for position in positions
         )
         return Proposal(self.cluster.cluster_id, positions, shares, draft.commitments)
-
-    def build_dealer_commitments(self, draft: Draft, receiver: int) -> DealerCommitments:
-        """Return what the member at position `receiver` needs to find an invalid share."""
-        dealers = tuple(self._signed_commitments[position] for position in draft.positions)
-        proposal = self.build_proposal(draft, receiver)
-        return DealerCommitments(self.cluster.cluster_id, proposal, dealers)
 
 
 class ConfirmationCollector:

@@ -55,9 +55,9 @@ class Depositor:
 
     @property
     def may_deal(self) -> bool:
-        """Whether the device may take a new seat. With trustees, a ballot has one peer sum."""
+        """Whether the device may take a new seat. A ballot has at most one peer sum."""
         state = self._state
-        return not state.is_exclusive and not (self._manifest.trustees and state.exposure_count)
+        return not state.is_exclusive and not state.exposure_count
 
     @property
     def kind(self) -> DepositKind | None:

@@ -21,7 +21,6 @@ from ruvera.election.ballot_layout import Choice
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import Credential
 from ruvera.election.deposit_proof import verify_deposit_proof
-from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import (
     Receipt,
@@ -41,7 +40,6 @@ from ruvera.protocol.digests import (
     compute_commitment_digest,
     compute_deal_digest,
     compute_gateway_digest,
-    compute_presence_digest,
     compute_shares_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by, may_be_gateway_fault
@@ -56,8 +54,8 @@ from ruvera.protocol.welcome import BallotStatus, is_final_close, verify_period,
 from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
-# A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
-MIN_EXPIRED_CAST_S = 269.9
+# A stored cast of this age has too little time left, so its resumption starts a new deadline.
+MIN_EXPIRED_CAST_S = 270.0
 # A recovery may drop a receipt or a deposit, and takes longer than this.
 RECENT_RECEIPT_S = 15.0
 # A voter who began in time by the device's clock may be this late by a gateway's.
@@ -146,7 +144,6 @@ class Device:
         self._prepared_polynomial: PreparedPolynomial | None = None
         self._depositor = Depositor(manifest, self._state, self._cipher, rng)
         self._agreeing_servers = defaultdict[_Claim, set[str]](set)
-        self._is_refusal_late = False
         self._response_time_ms = 0
         self._dealt_at_s = self._deposited_at_s = self._receipt_at_s = -inf
         self._cast_started_s: float | None = None
@@ -191,11 +188,6 @@ class Device:
     def is_receipt_omitted(self) -> bool:
         """Whether a Welcome has lacked the stored receipt. Its gateway may only be lagging."""
         return None in self._agreeing_servers
-
-    @property
-    def is_exposed(self) -> bool:
-        """Whether a sum may include an earlier ballot, so that a new one needs companions."""
-        return self._state.exposure_count > 0
 
     @property
     def has_failed_cast(self) -> bool:
@@ -326,8 +318,6 @@ class Device:
                     next_frame_s=frame.next_frame_ms / 1000 + slack_s,
                     wait_reason=frame.reason,
                 )
-            case frames.RetryAfter() if self._confirms_late_refusal(frame):
-                return self._refuse_if_confirmed(RefusalReason.TOO_FEW_VOTERS)
             case frames.RetryAfter():
                 servers, index = self._manifest.servers, frame.server_index
                 server = servers[index] if index is not None and index < len(servers) else None
@@ -340,8 +330,6 @@ class Device:
             step = self._send_deposit(frame.is_exclusive)
         elif isinstance(frame, frames.Deposited):
             step = self._handle_deposit_entry(frame.entry)
-        elif isinstance(frame, frames.PresenceRequest):
-            step = self._prove_presence(frame.challenge)
         elif not self._depositor.may_deal:
             step = Step()  # An honest lobby may have seated the join before its deposit.
         elif isinstance(frame, frames.Roster):
@@ -529,8 +517,6 @@ class Device:
         )
 
     def _send_deposit(self, is_exclusive_requested: bool) -> Step:
-        if not self._manifest.trustees:
-            raise VerificationError("an election without trustees has no deposits")
         state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
         if state.deposit is None:
             # The deal has erased the remainder of its join, which may also have an earlier choice.
@@ -564,11 +550,6 @@ class Device:
             return False
         depositor.accept_proof(proven, self.get_cast_duration_s())
         return True
-
-    def _prove_presence(self, challenge: bytes) -> Step:
-        digest = compute_presence_digest(self._manifest.digest, self.gateway_name, challenge)
-        signature = SigningKey(self._get_attempt().signing_seed).sign(digest)
-        return Step(frames=(encode(frames.PresenceProof(challenge, signature)),))
 
     def _handle_roster(self, roster: frames.Roster) -> Step:
         attempt = self._get_attempt()
@@ -635,17 +616,15 @@ class Device:
                 reply = member.confirm_set(request)
             case frames.Certificate():
                 reply = member.release_sum(request)
-            case frames.DealerCommitments():
-                reply = member.report_dealer(request)
             case frames.Poll():
                 reply = member.describe_progress()
             case frames.DissolveRequest():
                 reply = member.dissolve_cluster()
             case frames.Excluded():
-                return self._handle_exclusion(attempt.join, seat, request)
+                return self._handle_exclusion(seat, request)
         return Step(encode(self._state), () if reply is None else (encode(reply),))
 
-    def _handle_exclusion(self, join: frames.Join, seat: Seat, frame: frames.Excluded) -> Step:
+    def _handle_exclusion(self, seat: Seat, frame: frames.Excluded) -> Step:
         state, manifest = self._state, self._manifest
         entry = verify_proven_entry(manifest, frame.entry)
         is_exposed = is_exposed_by(manifest, state.voter_index, seat, entry, frame.certificate)
@@ -653,11 +632,6 @@ class Device:
         state.attempt = None
         if not state.encrypted_choice:
             return self._finish_cast("no_receipt")
-        # A cast that was made after this join has not used its own sum yet.
-        has_used_cast = is_exposed and compute_commitment_digest(join.ballot) in state.cast_digests
-        is_at_limit = not manifest.trustees and state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT
-        if has_used_cast and is_at_limit:
-            return self._finish_cast("exposed")
         self._start_attempt()
         if may_be_gateway_fault(state.voter_index, entry):
             return Step(encode(state), retry_after_s=0.0)
@@ -675,27 +649,7 @@ class Device:
             raise VerificationError("unproven refusal: no ledger entry ends the grace")
         if frame.reason is RefusalReason.CLOSED and self.has_sent_deposit:
             return self._refuse_closed(frame.entry)
-        too_few_voters, closed = RefusalReason.TOO_FEW_VOTERS, RefusalReason.CLOSED
-        if frame.reason is too_few_voters:
-            self._is_refusal_late = self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
-        if is_closed and frame.reason in (too_few_voters, closed) and self.can_build_hello:
-            # Both now state that no cluster reserves the voter, which the entry does not prove.
-            self._count_agreement(frame.reason)
-            is_agreed = self._count_agreement(closed) > self._manifest.fault_limit
-            if is_agreed and too_few_voters in self._agreeing_servers:
-                return self._refuse(too_few_voters)
         return self._refuse_if_confirmed(frame.reason)
-
-    def _confirms_late_refusal(self, frame: frames.RetryAfter) -> bool:
-        """Return whether the gateway defers a refused cast beyond its deadline.
-
-        An honest one does so if the cast has no seat, and is too old to get one.
-        """
-        return (
-            RefusalReason.TOO_FEW_VOTERS in self._agreeing_servers
-            and self._is_refusal_late
-            and self.get_cast_duration_s() + frame.delay_ms / 1000 >= CAST_TIMEOUT_S
-        )
 
     def _refuse_closed(self, entry: ProvenEntry | None, period: Period | None = None) -> Step:
         if self.has_sent_deposit and not is_final_close(entry):
@@ -774,8 +728,7 @@ class Device:
         if reason == RefusalReason.CLOSED.value:
             # No seat can still be counted, but a recovery may reopen voting after its release.
             is_seated = self._state.attempt is not None and self._state.attempt.seat is not None
-            self._state.exposure_count += is_seated and bool(self._manifest.trustees)
+            self._state.exposure_count += is_seated
             self._state.attempt = None
         self.is_casting = False
-        result = build_result(reason, is_exposed=self.is_exposed)
-        return Step(encode(self._state), result=result)
+        return Step(encode(self._state), result=build_result(reason))

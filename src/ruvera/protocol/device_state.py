@@ -13,7 +13,6 @@ from msgspec import Struct
 from ruvera.crypto.channel import decrypt_once, encrypt_once
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.credentials import Credential
-from ruvera.election.exposure import MAX_AUTOMATIC_SUM_COUNT
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, VerificationError
@@ -128,13 +127,13 @@ def load_device_state(
 ) -> DeviceState:
     """Decode `data`, or return the initial state if it is None.
 
-    Damaged `data` yields the initial state with the strictest exposure count.
+    Damaged `data` yields the initial state of an exposed device.
     """
     state = DeviceState(DEVICE_STATE_VERSION, manifest.digest, voter_index, cipher.code_digest)
     if data is not None:
         with suppress(VerificationError):
             return _decode_stored_state(data, manifest, voter_index, cipher)
-        state.exposure_count = MAX_AUTOMATIC_SUM_COUNT
+        state.exposure_count = 1
     return state
 
 

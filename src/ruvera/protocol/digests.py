@@ -40,11 +40,6 @@ def compute_gateway_digest(manifest_digest: bytes, gateway_name: str) -> bytes:
     return hash_fields("gateway", manifest_digest, gateway_name.encode())
 
 
-def compute_presence_digest(manifest_digest: bytes, gateway_name: str, challenge: bytes) -> bytes:
-    """Return the digest that a join's key signs in a PresenceProof for `gateway_name`."""
-    return hash_fields("presence", manifest_digest, gateway_name.encode(), challenge)
-
-
 def compute_ballot_context(manifest_digest: bytes, voter_index: int, signing_key: bytes) -> bytes:
     """Return the context of a join's proofs, so that no other voter or attempt can reuse them."""
     return hash_fields("ballot-context", manifest_digest, voter_index, signing_key)

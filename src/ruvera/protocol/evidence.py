@@ -295,8 +295,6 @@ def verify_set_draft(
     `verified_deposits` has those that the caller has verified.
     """
     draft = decode_set_draft(data)
-    if not manifest.trustees:
-        raise VerificationError("an election without trustees has no set of deposits")
     if len({item.join.header.voter_index for item in draft.deposits}) != len(draft.deposits):
         raise VerificationError("set lists a voter twice")
     if (exclusive_count := sum(item.is_exclusive for item in draft.deposits)) < MIN_SET_SIZE:

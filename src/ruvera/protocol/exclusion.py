@@ -27,7 +27,7 @@ def is_exposed_by(
             except VerificationError:
                 return True
             return False
-        case Recovered() if manifest.trustees:
+        case Recovered():
             # It aborts every cluster. An old one only makes the device deposit a fallback.
             return True
         case SubtotalCommitted(subtotal=subtotal) if (
@@ -41,7 +41,7 @@ def is_exposed_by(
 
 
 def may_be_gateway_fault(voter_index: int, entry: Entry) -> bool:
-    """Return whether `entry`, which ends the seat, omits the voter or names it as a cause."""
+    """Return whether `entry`, which ends the seat, omits the voter or names it as absent."""
     if isinstance(entry, ClusterAborted):
-        return voter_index in (*entry.absent_voters, *entry.reported_voters)
+        return voter_index in entry.absent_voters
     return not isinstance(entry, Recovered)

@@ -15,7 +15,7 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
 PROTOCOL_VERSION = 6
 
-# The largest frame of any manifest is DealerCommitments, with 410 KB for 50 members.
+# The largest frame of any manifest is a Proposal for 50 members.
 MAX_SERVER_FRAME_BYTES = 1024 * 1024
 
 # A gateway sends its next frame within this time, unless a frame announces a longer one.
@@ -36,6 +36,7 @@ class JoinHeader(Record, frozen=True):
     """The part of a join that clustermates see. The voter's roll key signs the other fields.
 
     `exposure_count` is the number of possibly released sums with an earlier ballot of the voter.
+    Unless it is 0, the join is in no roster, and its deposit is a fallback.
     """
 
     voter_index: Index
@@ -75,15 +76,6 @@ class RosterMember(Record, frozen=True):
 
     header: JoinHeader
     voter_key: Bytes32
-
-
-class SignedCommitments(Record, frozen=True):
-    """One dealer's coefficient commitments with its deal signature, and the rest that it signed."""
-
-    position: Position
-    commitments: bytes
-    signature: Signature
-    shares_digest: bytes
 
 
 # Frames from the gateway.
@@ -158,14 +150,6 @@ class Certificate(Record, frozen=True, tag="certificate"):
     permits: bytes = b""
 
 
-class DealerCommitments(Record, frozen=True, tag="dealer_commitments"):
-    """The answer to a Complaint: the proposal again, with each dealer's own commitments."""
-
-    cluster_id: Bytes32
-    proposal: Proposal
-    dealers: Annotated[tuple[SignedCommitments, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
-
-
 class Poll(Record, frozen=True, tag="poll"):
     """A successor's request for the device's Progress."""
 
@@ -215,7 +199,6 @@ class RefusalReason(Enum):
     NOT_OPEN = "not_open"
     CLOSED = "closed"
     TOO_LATE = "too_late"
-    TOO_FEW_VOTERS = "too_few_voters"
 
 
 class Refused(Record, frozen=True, tag="refused"):
@@ -260,12 +243,6 @@ class Waiting(Record, frozen=True, tag="waiting"):
     is_reply_required: bool
     reason: WaitReason = WaitReason.LOBBY
     default_next_frame_ms: DelayMs = int(1000 * DEFAULT_NEXT_FRAME_S)
-
-
-class PresenceRequest(Record, frozen=True, tag="presence_request"):
-    """A request for a PresenceProof, to a device whose voter has had failed reservations."""
-
-    challenge: Bytes32
 
 
 class DeclineRequest(Record, frozen=True, tag="decline_request"):
@@ -357,16 +334,9 @@ class Release(Record, frozen=True, tag="release"):
 
 
 class Complaint(Record, frozen=True, tag="complaint"):
-    """The device's partial sum does not match the summed commitments."""
+    """A share is invalid, or the device's partial sum does not match the summed commitments."""
 
     cluster_id: Bytes32
-
-
-class Report(Record, frozen=True, tag="report"):
-    """The position of a dealer whose share is invalid. It reveals no key and no share."""
-
-    cluster_id: Bytes32
-    position: Position
 
 
 class Progress(Record, frozen=True, tag="progress"):
@@ -390,14 +360,7 @@ class Present(Record, frozen=True, tag="present"):
     """The answer to a heartbeat."""
 
 
-class PresenceProof(Record, frozen=True, tag="presence_proof"):
-    """The join's signature on `challenge` and the gateway's name, which a replay cannot have."""
-
-    challenge: Bytes32
-    signature: Signature
-
-
-ClusterRequest = Proposal | Certificate | DealerCommitments | Poll | DissolveRequest | Excluded
+ClusterRequest = Proposal | Certificate | Poll | DissolveRequest | Excluded
 ServerFrame = (
     Welcome
     | Roster
@@ -406,13 +369,12 @@ ServerFrame = (
     | Refused
     | RetryAfter
     | Waiting
-    | PresenceRequest
     | DeclineRequest
     | DepositRequest
     | Deposited
 )
-ClusterReply = Deal | Confirm | Release | Complaint | Report | Progress | Dissolve
-DeviceFrame = Open | Hello | ClusterReply | Present | PresenceProof | Deposit
+ClusterReply = Deal | Confirm | Release | Complaint | Progress | Dissolve
+DeviceFrame = Open | Hello | ClusterReply | Present | Deposit
 
 decode_server_frame = Decoder[ServerFrame](ServerFrame, "server frame").decode
 decode_device_frame = Decoder[DeviceFrame](DeviceFrame, "device frame").decode

@@ -18,9 +18,8 @@ from ruvera.protocol.digests import (
     compute_ballot_digest,
     compute_gateway_digest,
     compute_join_id,
-    compute_presence_digest,
 )
-from ruvera.protocol.frames import Join, JoinHeader, PresenceProof
+from ruvera.protocol.frames import Join, JoinHeader
 
 NO_JOINS: Mapping[Join, Point] = {}
 
@@ -79,15 +78,6 @@ def verify_gateway_signature(
     """Verify that the device of `header` made a Hello's `signature` for the server `gateway`."""
     digest = compute_gateway_digest(manifest.digest, manifest.servers[gateway].name)
     verify_signature(header.signing_key, digest, signature)
-
-
-def verify_presence(
-    manifest: Manifest, header: JoinHeader, gateway: int, proof: PresenceProof
-) -> None:
-    """Verify that the device of `header` made `proof` for the server with the index `gateway`."""
-    name = manifest.servers[gateway].name
-    digest = compute_presence_digest(manifest.digest, name, proof.challenge)
-    verify_signature(header.signing_key, digest, proof.signature)
 
 
 def is_ballot_of_header(manifest: Manifest, header: JoinHeader, ballot: SealedBallot) -> bool:

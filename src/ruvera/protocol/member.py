@@ -1,4 +1,4 @@
-"""A device's answers to its coordinator after the deal: confirm, release, report or dissolve."""
+"""A device's answers to its coordinator after the deal: confirm, release or dissolve."""
 
 from msgspec import Struct
 
@@ -9,20 +9,18 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import authenticate_signers, compute_macs
 from ruvera.protocol.device_state import Seat
-from ruvera.protocol.digests import compute_coefficients_digest, compute_set_digest
+from ruvera.protocol.digests import compute_set_digest
 from ruvera.protocol.frames import (
     Certificate,
     Complaint,
     Confirm,
-    DealerCommitments,
     Dissolve,
     Progress,
     Proposal,
     Release,
-    Report,
 )
 from ruvera.protocol.roster import verify_certificate, verify_permits, verify_set
-from ruvera.protocol.shares import InvalidShareError, ShareExchange, verify_deal_signature
+from ruvera.protocol.shares import InvalidShareError, ShareExchange
 
 
 class Member(Struct, frozen=True):
@@ -33,7 +31,7 @@ class Member(Struct, frozen=True):
     exchange: ShareExchange
     signing_key: SigningKey
 
-    def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Report | Dissolve:
+    def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Dissolve:
         """Check `proposal` and sign its set. A member signs one set for a cluster, ever."""
         seat = self.seat
         if seat.has_dissolved:
@@ -42,8 +40,8 @@ class Member(Struct, frozen=True):
             verify_set(seat.cluster, proposal.positions)
             try:
                 shares = self.exchange.decrypt_shares(proposal)
-            except InvalidShareError as error:
-                return Report(proposal.cluster_id, error.position)
+            except InvalidShareError:
+                return Complaint(proposal.cluster_id)
             partial_sum = self.exchange.sum_shares(shares)
             if not self.exchange.matches_commitments(partial_sum, proposal.commitments):
                 return Complaint(proposal.cluster_id)
@@ -53,28 +51,6 @@ class Member(Struct, frozen=True):
             raise VerificationError("the server proposed a second set for one cluster")
         macs = compute_macs(seat, proposal.positions)
         return Confirm(proposal.cluster_id, self._sign_set(proposal.positions), macs)
-
-    def report_dealer(self, frame: DealerCommitments) -> Report:
-        """Return a dealer whose share contradicts its own signed commitments."""
-        cluster = self.seat.cluster
-        verify_set(cluster, frame.proposal.positions)
-        if tuple(dealer.position for dealer in frame.dealers) != frame.proposal.positions:
-            raise VerificationError("the dealer commitments do not match the proposed set")
-        shares = self.exchange.decrypt_shares(frame.proposal)
-        invalid_positions = []
-        for dealer, share in zip(frame.dealers, shares, strict=True):
-            digest = compute_coefficients_digest(dealer.commitments, dealer.shares_digest)
-            verify_deal_signature(cluster, dealer.position, digest, dealer.signature)
-            opening = self.exchange.sum_shares([share])
-            if not self.exchange.matches_commitments(opening, dealer.commitments):
-                invalid_positions.append(dealer.position)
-        if invalid_positions:
-            # Members choose differently, so that one dissolve names several dealers.
-            index = self.seat.position % len(invalid_positions)
-            return Report(frame.cluster_id, invalid_positions[index])
-        raise VerificationError(
-            "every share is valid, so the server summed the commitments wrongly"
-        )
 
     def release_sum(self, certificate: Certificate) -> Release | Dissolve | None:
         """Release the partial sum, if this member confirmed the set and has not dissolved."""

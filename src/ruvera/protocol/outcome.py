@@ -51,16 +51,6 @@ _RESULTS = {
         "This device has a receipt, but its ballot is not in the count: a recovery has dropped it. "
         "Vote again while voting is open.",
     ),
-    "too_few_voters": (
-        Outcome.VOTE_AGAIN,
-        "Your ballot is not saved: too few members were voting to keep it secret, or this device "
-        "repeatedly missed its cluster. Vote again while voting is open.",
-    ),
-    "exposed": (
-        Outcome.VOTE_AGAIN,
-        "Your ballot is not saved: its clusters failed at a late step, and each further try "
-        "weakens its secrecy a little. Vote again while voting is open.",
-    ),
     "closed": (Outcome.CLOSED, "Voting has closed. This ballot is not saved."),
     "too_late": (
         Outcome.CLOSED,
@@ -81,20 +71,11 @@ _RESULTS = {
     ),
     "malformed_frame": (Outcome.REJECTED, "The server could not decode a frame of this client."),
 }
-_COMPANIONS_NOTICE = (
-    " An earlier ballot of yours was lost or interrupted, so a new one stays secret only among "
-    "enough members who are voting for the first time. Vote at the same time as they do, and keep "
-    "to this device."
-)
 
 
-def build_result(
-    reason: str, receipt: Receipt | None = None, is_exposed: bool = False
-) -> CastResult:
-    """Return the result for the code `reason`. `is_exposed` is whether a set needs companions."""
+def build_result(reason: str, receipt: Receipt | None = None) -> CastResult:
+    """Return the result for the code `reason`."""
     outcome, message = _RESULTS[reason]
-    if is_exposed and reason == "too_few_voters":
-        message += _COMPANIONS_NOTICE
     return CastResult(outcome, reason, message, receipt)
 
 
@@ -110,17 +91,3 @@ def build_deposit_message(is_sole_ballot: bool) -> str:
         f"{introduction} saved once it has a receipt. If you have none in five minutes, "
         "vote again. You cannot be counted twice."
     )
-
-
-def get_slow_storage_remedy(is_exposed: bool) -> str:
-    """Return where to vote again. Another device would lack the exposure count of this one."""
-    return "with this state moved to a faster disk" if is_exposed else "on a faster disk or device"
-
-
-def build_slow_storage_message(is_exposed: bool) -> str:
-    """Return the message of `too_few_voters` for a device whose writes missed its rosters."""
-    message = (
-        "Your ballot is not saved: this device's storage is too slow to answer a cluster in time. "
-        f"Vote again {get_slow_storage_remedy(is_exposed)} while voting is open."
-    )
-    return message + _COMPANIONS_NOTICE if is_exposed else message

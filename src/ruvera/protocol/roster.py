@@ -7,7 +7,6 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.election.checkpoint import unpack_signatures, verify_server_signatures
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
 from ruvera.election.electorate import Electorate, verify_member_keys
-from ruvera.election.exposure import compute_required_unexposed
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
@@ -27,13 +26,12 @@ class Cluster(Record, frozen=True):
 
     cluster_id: bytes
     keys: RosterKeys
-    exposure_counts: tuple[int, ...]
     threshold: int
 
     @property
     def size(self) -> int:
         """The number of members, n."""
-        return len(self.exposure_counts)
+        return len(self.keys.signing_keys)
 
     @property
     def positions(self) -> tuple[int, ...]:
@@ -42,7 +40,7 @@ class Cluster(Record, frozen=True):
 
 
 def derive_cluster(manifest: Manifest, nonce: bytes, headers: Sequence[JoinHeader]) -> Cluster:
-    """Return the cluster of `headers`, after checking its size and that its voters are distinct."""
+    """Return the cluster of `headers`, if they are enough distinct, unexposed voters."""
     return _hash_roster(manifest, nonce, headers)[0]
 
 
@@ -56,12 +54,13 @@ def _hash_roster(
         )
     if len({header.voter_index for header in headers}) != len(headers):
         raise VerificationError("roster lists a voter twice")
+    if any(header.exposure_count for header in headers):
+        raise VerificationError("roster lists an exposed voter")
     join_ids = [compute_join_id(manifest.digest, header) for header in headers]
     roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
     keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
-    exposure_counts = tuple(header.exposure_count for header in headers)
     threshold = compute_threshold(len(headers))
-    cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, exposure_counts, threshold)
+    cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, threshold)
     return cluster, join_ids
 
 
@@ -119,20 +118,11 @@ def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:
 
 
 def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
-    """Verify that the sum of the ballots at `positions` may leave the cluster.
-
-    Enough of them must appear in no other sum.
-    """
+    """Verify that the sum of the ballots at `positions` may leave the cluster."""
     verify_positions(cluster, positions)
     if len(positions) < MIN_SET_SIZE:
         raise VerificationError(
             f"set has {len(positions)} members, expected at least {MIN_SET_SIZE}"
-        )
-    counts = [cluster.exposure_counts[position - 1] for position in positions]
-    required_count = compute_required_unexposed(counts)
-    if counts.count(0) < required_count:
-        raise VerificationError(
-            f"set has {counts.count(0)} unexposed members, expected at least {required_count}"
         )
 
 

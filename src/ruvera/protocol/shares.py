@@ -22,11 +22,7 @@ from ruvera.protocol.sizes import EXPECTED_CLUSTER_SIZE, compute_share_size
 
 
 class InvalidShareError(VerificationError):
-    """The share from the dealer at `position` cannot be decrypted or decoded."""
-
-    def __init__(self, position: int) -> None:
-        super().__init__(f"the share from position {position} is invalid")
-        self.position = position
+    """A dealer's share cannot be decrypted or decoded."""
 
 
 def prepare_polynomial(manifest: Manifest, election_key: Point, rng: Random) -> PreparedPolynomial:
@@ -86,7 +82,7 @@ class ShareExchange(Struct, frozen=True):
                 plaintext = decrypt_once(key, get_share(proposal.shares, index, share_size))
                 shares.append(decode_scalars(plaintext, self.key.opening_size))
             except VerificationError as error:
-                raise InvalidShareError(sender) from error
+                raise InvalidShareError(f"the share from position {sender} is invalid") from error
         return shares
 
     def sum_shares(self, shares: Sequence[Opening]) -> Opening:

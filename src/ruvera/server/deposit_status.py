@@ -6,10 +6,8 @@ from ruvera.ledger.awaited_trustees import list_awaited_trustees
 from ruvera.ledger.state import ElectionState
 
 
-def build_deposit_status(state: ElectionState) -> DepositStatus | None:
-    """Return the status of the deposits in `state`, or None in an election without trustees."""
-    if not state.manifest.trustees:
-        return None
+def build_deposit_status(state: ElectionState) -> DepositStatus:
+    """Return the status of the deposits in `state`."""
     deposits, pending = state.deposits, state.deposits.pending
     missing_count = max(0, MIN_SET_SIZE - pending.exclusive_count) if len(pending) else 0
     return DepositStatus(

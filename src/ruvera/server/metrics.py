@@ -65,7 +65,7 @@ class ServerCollector(Collector):
         yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
         if context.replica.is_ready:
             yield "open_clusters", "Clusters in progress.", len(context.state.open_clusters)
-        if context.replica.is_ready and context.manifest.trustees:
+        if context.replica.is_ready:
             yield from self._read_deposit_gauges()
 
     def _read_deposit_gauges(self) -> Iterator[tuple[str, str, float]]:

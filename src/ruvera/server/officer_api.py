@@ -19,7 +19,6 @@ from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.supervisor import report_blocked_amendment
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.request_body import read_json_body
@@ -69,8 +68,6 @@ class OfficerHandlers:
                 rejection = judge_amendment(state, amendment)
         except VerificationError as error:
             raise ApiError(403, "invalid_amendment", str(error)) from error
-        if rejection == AmendmentRejection.VOTER_RESERVED:
-            call_or_abort(report_blocked_amendment, self._context, amendment.voter_index)
         if rejection is not None:
             raise ApiError(
                 409, rejection, f"amendment {amendment.sequence} is refused: {rejection}"

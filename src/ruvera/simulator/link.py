@@ -21,8 +21,6 @@ _CONTROL_TAGS = frozenset(
         "retry_after",
         "open",
         "welcome",
-        "presence_request",
-        "presence_proof",
         "decline_request",
     }
 )

@@ -6,7 +6,6 @@ from typing import TypeVar
 
 import msgspec
 
-from ruvera.election.exposure import compute_exposure_weight
 from ruvera.simulator.checker import PROMISED_ANSWER_TIME_S, StoredBallot
 from ruvera.simulator.history import DeviceHistory, ServerResult
 
@@ -153,9 +152,6 @@ def build_device_report(
             "bytes": sum(record.byte_count for record in records),
             "open_devices": sum(not record.is_cold for record in records),
             "connected_receipts": sum(history.cluster_id is not None for history in connected),
-            "companions": sum(
-                compute_exposure_weight(item.exposure_count) for item in records if item.ballot
-            ),
         },
         outcomes=dict(Counter(history.outcome for history in histories)),
         reasons=dict(Counter(history.reason for history in histories)),

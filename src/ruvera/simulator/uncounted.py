@@ -6,10 +6,9 @@ A device's reason is the servers' claim, so it excuses a loss only if the run's 
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from itertools import chain, pairwise
-from math import ceil, floor, inf
+from math import inf
 from statistics import median
 
-from ruvera.election.exposure import compute_exposure_weight
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from ruvera.simulator.report import (
     DEPOSITED,
@@ -18,11 +17,10 @@ from ruvera.simulator.report import (
     InjectedFault,
     ResourceSample,
     ServerReport,
-    UncountedCast,
 )
 
 LOST_MAJORITY = "lost_majority"
-PERMITTED_CAUSES = frozenset({"too_few_voters", "exposed", LOST_MAJORITY, DRIVER_LATE})
+PERMITTED_CAUSES = frozenset({"too_few_voters", LOST_MAJORITY, DRIVER_LATE})
 # A shorter time without a leader is an election, not an outage.
 _MIN_OUTAGE_S = 10
 _UNREACHABLE = "unreachable"
@@ -30,9 +28,6 @@ _UNREACHABLE = "unreachable"
 _MIN_FAULT_S = 5
 # A cold start may wait 60 s after the faults have ended.
 _RESTART_TIMEOUT_S = 90
-# A voter who casts has a ticket within this time, and a roster has its receipts.
-_SEATING_TIMEOUT_S = 5
-_PROMISED_AUTOMATIC_SUM_COUNT = 2
 
 
 def count_causes(
@@ -41,7 +36,7 @@ def count_causes(
     faults: Sequence[InjectedFault] | None,
     quorum: int | None,
 ) -> dict[str, int]:
-    """Count the uncounted casts by cause. An unconfirmed one ends in `_unproved`.
+    """Count the uncounted casts by cause.
 
     `faults` is None in a fleet. Without a `quorum`, any outage counts.
     """
@@ -49,20 +44,15 @@ def count_causes(
     if servers and quorum is not None:
         faults = _infer_faults(servers) if faults is None else faults
         outages = _limit_outages(outages, faults, len(servers.samples) - quorum)
-    waiting_counts = _count_waiting_voters(devices.uncounted_casts)
     depositors = {cast.voter_index for cast in devices.uncounted_casts if cast.reason == DEPOSITED}
     causes = Counter[str]()
     for cast in devices.uncounted_casts:
-        cause, is_proved = cast.reason, True
-        if cause == "too_few_voters":
-            is_proved = _lacks_voters(cast, devices, waiting_counts)
-        elif cause == DEPOSITED and len(depositors) < PROMISED_MIN_SET_SIZE:
+        cause = cast.reason
+        if cause == DEPOSITED and len(depositors) < PROMISED_MIN_SET_SIZE:
             cause = "too_few_voters"
-        elif cause == "exposed":
-            is_proved = cast.exposure_count >= _PROMISED_AUTOMATIC_SUM_COUNT
         elif cause == "no_receipt" and any(start <= cast.finish_s <= end for start, end in outages):
             cause = LOST_MAJORITY
-        causes[cause if is_proved else f"{cause}_unproved"] += 1
+        causes[cause] += 1
     return dict(causes)
 
 
@@ -83,30 +73,6 @@ def _infer_faults(servers: ServerReport) -> list[InjectedFault]:
 def select_unpermitted_causes(causes: Mapping[str, int]) -> dict[str, int]:
     """Return the items of `causes` that fail a run."""
     return {cause: count for cause, count in causes.items() if cause not in PERMITTED_CAUSES}
-
-
-def _list_waiting_seconds(cast: UncountedCast) -> range:
-    return range(
-        ceil(cast.joined_s + _SEATING_TIMEOUT_S), floor(cast.finish_s - _SEATING_TIMEOUT_S)
-    )
-
-
-def _count_waiting_voters(casts: Sequence[UncountedCast]) -> Counter[int]:
-    """Return for each second how many unexposed voters waited in vain."""
-    casts_by_voter = {cast.voter_index: cast for cast in casts if not cast.exposure_count}
-    return Counter(chain.from_iterable(map(_list_waiting_seconds, casts_by_voter.values())))
-
-
-def _lacks_voters(cast: UncountedCast, devices: DeviceReport, waiting_counts: Counter[int]) -> bool:
-    """Return whether too few for a cluster waited with `cast`, or cast later and got a receipt."""
-    seconds, weight = _list_waiting_seconds(cast), compute_exposure_weight(cast.exposure_count)
-    if any(waiting_counts[second] >= max(PROMISED_MIN_SET_SIZE, weight) for second in seconds):
-        return False
-    later_count = sum(devices.unexposed_receipt_counts.get(second, 0) for second in seconds)
-    if weight:
-        later_count -= devices.totals.get("companions", 0)  # Other exposed voters needed these.
-    # The record does not show whether a later set was large enough for a greater weight.
-    return later_count < PROMISED_MIN_SET_SIZE or weight > PROMISED_MIN_SET_SIZE
 
 
 def _limit_outages(

@@ -3,7 +3,6 @@
 import { bytesToHex, concatBytes, equalBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import type { Credential } from "../election/credentials.ts";
-import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import {
   createDeviceState,
   decodeDeviceState,
@@ -57,7 +56,7 @@ export class ExposureHistory {
     if (isDamagedState(data)) {
       if (!(await this.#getMemberMarker(key).isClaimed())) return null;
       const state = createDeviceState(this.manifestDigest, this.credential.voterIndex);
-      return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
+      return { ...state, exposure_count: 1 };
     }
     try {
       return loadDeviceState(data, this.manifestDigest, this.credential);
@@ -104,7 +103,7 @@ function getSumCountStore(state: DeviceState): StateStore {
 }
 
 function decodeSumCount(record: Uint8Array | null): number {
-  return record ? (record[0] ?? MAX_AUTOMATIC_SUM_COUNT) : 0;
+  return record ? (record[0] ?? 1) : 0;
 }
 
 /** Includes the sum of an unresolved seat or of a receipt. */

@@ -130,10 +130,10 @@ export class VoterClient {
 
   /**
    * Limits the device to a deposit, which needs no stored state. Throws `error` unless it is a
-   * StorageError in an election with trustees.
+   * StorageError.
    */
   continueWithoutStorage(error: unknown): void {
-    if (!(error instanceof StorageError) || this.lookup.manifest.trustees.length === 0) throw error;
+    if (!(error instanceof StorageError)) throw error;
     console.warn("This ballot is deposited without a stored state:", error);
     this.#hasStorageFailed = true;
   }

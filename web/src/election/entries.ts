@@ -34,7 +34,6 @@ const Entry = z.union([
     clusterId: Bytes32,
     dissolveProof: z.nullable(DissolveProof),
     absentVoters: z.array(Index),
-    reportedVoters: z.array(Index),
   }),
   defineRecordPrefix({
     tag: z.literal("deposits_recorded"),

@@ -8,7 +8,6 @@
 
 import { equalBytes } from "../bytes.ts";
 import type { ProvenDeposit } from "../election/deposit-proof.ts";
-import type { Manifest } from "../election/manifest.ts";
 import { computeDepositDigest } from "./deposit.ts";
 import type { DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
@@ -24,9 +23,9 @@ export interface DepositProof {
   isSoleBallot: boolean;
 }
 
-/** Returns whether the device may take a new seat. With trustees, a ballot has one peer sum. */
-export function canDeal({ trustees }: Manifest, state: DeviceState): boolean {
-  return !state.is_exclusive && (trustees.length === 0 || state.exposure_count === 0);
+/** Returns whether the device may take a new seat. A ballot has at most one peer sum. */
+export function canDeal(state: DeviceState): boolean {
+  return !state.is_exclusive && state.exposure_count === 0;
 }
 
 /** Returns what a Hello states. */

@@ -5,7 +5,6 @@ import { concatBytes, equalBytes, randomBytes } from "../bytes.ts";
 import { decryptOnce, encryptOnce } from "../crypto/channel.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import type { Credential } from "../election/credentials.ts";
-import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import { Receipt } from "../election/receipt.ts";
 import {
   Bytes,
@@ -129,7 +128,7 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
   };
 }
 
-/** Decodes `data`. A damaged state gets the strictest exposure count. */
+/** Decodes `data`. A damaged state counts as exposed. */
 export function loadDeviceState(
   data: Uint8Array,
   manifestDigest: Uint8Array,
@@ -137,7 +136,7 @@ export function loadDeviceState(
 ): DeviceState {
   if (isDamagedState(data)) {
     const state = createDeviceState(manifestDigest, credential.voterIndex);
-    return { ...state, exposure_count: MAX_AUTOMATIC_SUM_COUNT };
+    return { ...state, exposure_count: 1 };
   }
   const stored = decodeDeviceState(data);
   if (

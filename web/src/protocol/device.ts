@@ -9,7 +9,6 @@ import { encodeAnswers } from "../election/ballot-layout.ts";
 import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { verifyDepositProof } from "../election/deposit-proof.ts";
-import { MAX_AUTOMATIC_SUM_COUNT } from "../election/limits.ts";
 import type { Manifest, Server } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
 import {
@@ -41,7 +40,7 @@ import {
   loadDeviceState,
   type Seat,
 } from "./device-state.ts";
-import { computeCommitmentDigest, computeGatewayDigest, computePresenceDigest } from "./digests.ts";
+import { computeCommitmentDigest, computeGatewayDigest } from "./digests.ts";
 import { isExposedBy, mayBeGatewayFault } from "./exclusion.ts";
 import {
   type ClusterRequest,
@@ -69,8 +68,6 @@ import { deriveCluster } from "./roster.ts";
 import { type BallotStatus, isFinalClose, verifyPeriod, verifyWelcome } from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
-// A gateway refuses a cast after 270 s. The difference allows for the rates of the two clocks.
-const MIN_EXPIRED_CAST_MS = 269_900;
 // A recovery may drop a receipt or a deposit, and takes longer than this.
 export const RECENT_RECEIPT_MS = 15_000;
 // A voter who began in time by the device's clock may be this late by a gateway's.
@@ -90,7 +87,7 @@ export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
 ];
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
-export type FailureReason = RefusalReason | "no_receipt" | "exposed" | "deposited";
+export type FailureReason = RefusalReason | "no_receipt" | "deposited";
 export type CastResult =
   | { reason: "saved" | "already_voted"; receipt: Receipt; details: ReceiptDetails }
   | { reason: FailureReason };
@@ -147,7 +144,6 @@ export class Device {
   #slotValues: number[] | null = null;
   #preparedJoin: PreparedJoin | null = null;
   #preparedDeposit: PreparedDeposit | null = null;
-  #isRefusalLate = false;
   #isProofDue = false;
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
@@ -196,11 +192,6 @@ export class Device {
   /** The `castId` of the latest cast, which another tab may have confirmed. */
   get castId(): string | null {
     return this.#state.cast_id;
-  }
-
-  /** Whether an earlier sum may contain this voter's ballot, so that a set needs companions. */
-  get isExposed(): boolean {
-    return this.#state.exposure_count > 0;
   }
 
   get storedReceipt(): Receipt | null {
@@ -263,12 +254,11 @@ export class Device {
   /** Does one short part of the work that needs no choice. Returns false if none is left. */
   async prepareNextPart(): Promise<boolean> {
     const generator = this.#pendingGenerators.shift();
-    const mayDeposit = this.manifest.trustees.length > 0 && !this.#state.deposit;
     if (generator) {
       getWindowTable(generator);
     } else if (this.election && !this.#preparedJoin && !this.#state.attempt) {
       this.#preparedJoin = await prepareJoin(this.election, this.credential.voterIndex);
-    } else if (this.election && !this.#preparedDeposit && mayDeposit) {
+    } else if (this.election && !this.#preparedDeposit && !this.#state.deposit) {
       this.#preparedDeposit = new PreparedDeposit(this.election);
     } else {
       return this.election?.precomputeCoefficient() ?? false;
@@ -369,9 +359,6 @@ export class Device {
           waitReason: frame.reason,
         };
       case "retry_after":
-        if (this.#confirmsLateRefusal(frame.delayMs)) {
-          return this.#refuseIfConfirmed("too_few_voters", null);
-        }
         return {
           retryAfterMs: frame.delayMs,
           nextServer: this.manifest.servers[frame.serverIndex ?? -1],
@@ -388,9 +375,7 @@ export class Device {
       step = await this.#sendDeposit(this.election, attempt, frame.isExclusive);
     } else if (frame.tag === "deposited") {
       step = await this.#handleDepositEntry(attempt, frame.entry);
-    } else if (frame.tag === "presence_request") {
-      step = await this.#provePresence(attempt, frame.challenge);
-    } else if (!canDeal(this.manifest, this.#state)) {
+    } else if (!canDeal(this.#state)) {
       step = {}; // An honest lobby may have seated the join before its deposit.
     } else if (frame.tag === "roster") {
       step = await this.#handleRoster(this.election, attempt, frame);
@@ -566,9 +551,6 @@ export class Device {
     attempt: Attempt,
     isExclusiveRequested: boolean,
   ): Promise<Step> {
-    if (this.manifest.trustees.length === 0) {
-      throw new VerificationError("the server requested a deposit in an election without trustees");
-    }
     const state = this.#state;
     if (!state.deposit) {
       // The deal has erased the remainder of its join, which may also have an earlier choice.
@@ -593,7 +575,7 @@ export class Device {
     this.#isProofDue = false;
     const proof = await this.#confirmDeposit(entry);
     if (!proof) return { retryAfterMs: 0, needsAgreement: true };
-    if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.manifest, this.#state)) {
+    if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.#state)) {
       // Only the proven deposit can count the choice, and the member may leave.
       this.#slotValues = null;
       attempt.encryptedSecrets = EMPTY_BYTES;
@@ -614,12 +596,6 @@ export class Device {
     if (!isNew && this.#countAgreement(bytesToHex(proven.digest)) <= manifest.faultLimit)
       return null;
     return (this.depositProof = createDepositProof(this.#state, proven));
-  }
-
-  async #provePresence({ signingSeed }: Attempt, challenge: Uint8Array): Promise<Step> {
-    const digest = computePresenceDigest(this.manifest.digest, this.gatewayName, challenge);
-    const signature = await signMessage(await importKeyPair("Ed25519", signingSeed), digest);
-    return { frame: { tag: "presence_proof", challenge, signature } };
   }
 
   async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {
@@ -647,30 +623,19 @@ export class Device {
     if (!seat || !equalBytes(request.clusterId, seat.cluster.clusterId)) {
       throw new VerificationError("the frame is for a cluster that this device has not dealt in");
     }
-    if (request.tag === "excluded") return this.#handleExclusion(attempt, seat, request);
+    if (request.tag === "excluded") return this.#handleExclusion(seat, request);
     const member = new Member(election, seat, await importKeyPair("Ed25519", signingSeed));
     const frame = await answerRequest(member, request);
     return { state: encodeDeviceState(this.#state), frame };
   }
 
-  async #handleExclusion({ join }: Attempt, seat: Seat, frame: Excluded): Promise<Step> {
+  async #handleExclusion(seat: Seat, frame: Excluded): Promise<Step> {
     const state = this.#state;
     const entry = await verifyProvenEntry(this.manifest, frame.entry);
-    const isExposed = await isExposedBy(
-      this.manifest,
-      state.voter_index,
-      seat,
-      entry,
-      frame.certificate,
-    );
+    const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
     state.exposure_count += Number(isExposed);
     state.attempt = null;
     if (this.#slotValues === null) return this.#finishCast("no_receipt");
-    // A cast that was made after this join has not used its own sum yet.
-    const hasUsedCast = isExposed && this.#isFromThisCast(computeCommitmentDigest(join.ballot));
-    const isAtLimit =
-      this.manifest.trustees.length === 0 && state.exposure_count >= MAX_AUTOMATIC_SUM_COUNT;
-    if (hasUsedCast && isAtLimit) return this.#finishCast("exposed");
     await this.#startAttempt();
     if (mayBeGatewayFault(state.voter_index, entry)) {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
@@ -692,31 +657,7 @@ export class Device {
       throw new VerificationError("unproven refusal: no ledger entry ends the grace");
     }
     if (reason === "closed" && hasSentDeposit) return this.#refuseClosed(entry, null);
-    if (reason === "too_few_voters") {
-      this.#isRefusalLate = this.getCastDurationMs() >= MIN_EXPIRED_CAST_MS;
-    }
-    if (isClosed && (reason === "too_few_voters" || reason === "closed") && this.canBuildHello) {
-      // Both now state that no cluster reserves the voter, which the entry does not prove.
-      this.#countAgreement(reason);
-      const isAgreed = this.#countAgreement("closed") > this.manifest.faultLimit;
-      if (isAgreed && this.#agreeingServers.has("too_few_voters")) {
-        return this.#refuse("too_few_voters", null);
-      }
-    }
     return this.#refuseIfConfirmed(reason, null);
-  }
-
-  /**
-   * Returns whether the gateway defers a refused cast beyond its deadline.
-   *
-   * An honest one does so if the cast has no seat, and is too old to get one.
-   */
-  #confirmsLateRefusal(delayMs: number): boolean {
-    return (
-      this.#agreeingServers.has("too_few_voters") &&
-      this.#isRefusalLate &&
-      this.getCastDurationMs() + delayMs >= CAST_TIMEOUT_MS
-    );
   }
 
   /** A deposit of any cast may be counted until the election closes. */
@@ -797,8 +738,7 @@ export class Device {
     eraseCast(this.#state);
     if (reason === "closed") {
       // No seat can still be counted, but a recovery may reopen voting after its release.
-      const hasTrustees = this.manifest.trustees.length > 0;
-      if (hasTrustees && this.#state.attempt?.seat) this.#state.exposure_count += 1;
+      if (this.#state.attempt?.seat) this.#state.exposure_count += 1;
       this.#state.attempt = null;
     }
     return { state: encodeDeviceState(this.#state), result: { reason } };
@@ -819,8 +759,6 @@ function answerRequest(
       return member.confirmSet(request);
     case "certificate":
       return member.releaseSum(request);
-    case "dealer_commitments":
-      return member.reportDealer(request);
     case "poll":
       return member.describeProgress();
     case "dissolve_request":

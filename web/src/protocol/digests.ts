@@ -34,14 +34,6 @@ export function computeGatewayDigest(manifestDigest: Uint8Array, gatewayName: st
   return hashFields("gateway", manifestDigest, new TextEncoder().encode(gatewayName));
 }
 
-export function computePresenceDigest(
-  manifestDigest: Uint8Array,
-  gatewayName: string,
-  challenge: Uint8Array,
-): Uint8Array {
-  return hashFields("presence", manifestDigest, new TextEncoder().encode(gatewayName), challenge);
-}
-
 export function computeBallotContext(
   manifestDigest: Uint8Array,
   voterIndex: number,

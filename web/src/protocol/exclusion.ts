@@ -2,7 +2,6 @@
 
 import { equalBytes } from "../bytes.ts";
 import type { Entry } from "../election/entries.ts";
-import type { Manifest } from "../election/manifest.ts";
 import { VerificationError } from "../errors.ts";
 import type { Seat } from "./device-state.ts";
 import type { Certificate } from "./frames.ts";
@@ -13,7 +12,6 @@ import { isDissolved, verifyCertificate } from "./roster.ts";
  * Throws VerificationError if `entry` does not end the seat.
  */
 export async function isExposedBy(
-  manifest: Manifest,
   voterIndex: number,
   seat: Seat,
   entry: Entry,
@@ -24,7 +22,7 @@ export async function isExposedBy(
     return !(await isDissolved(cluster, entry.dissolveProof));
   }
   // It aborts every cluster. An old one only makes the device deposit a fallback.
-  if (entry.tag === "recovered" && manifest.trustees.length > 0) return true;
+  if (entry.tag === "recovered") return true;
   if (
     entry.tag === "subtotal_committed" &&
     equalBytes(entry.subtotal.clusterId, cluster.clusterId) &&
@@ -36,8 +34,8 @@ export async function isExposedBy(
   throw new VerificationError("the ledger entry does not exclude this voter");
 }
 
-/** Returns whether `entry`, which ends the seat, omits the voter or names it as a cause. */
+/** Returns whether `entry`, which ends the seat, omits the voter or names it as absent. */
 export function mayBeGatewayFault(voterIndex: number, entry: Entry): boolean {
   if (entry.tag !== "cluster_aborted") return entry.tag !== "recovered";
-  return [...entry.absentVoters, ...entry.reportedVoters].includes(voterIndex);
+  return entry.absentVoters.includes(voterIndex);
 }

@@ -76,19 +76,6 @@ const Certificate = defineClusterFrame("certificate", {
 });
 export type Certificate = z.output<typeof Certificate>;
 
-const DealerCommitments = defineClusterFrame("dealer_commitments", {
-  proposal: Proposal,
-  dealers: defineMemberArray(
-    defineRecord({
-      position: Position,
-      commitments: Bytes,
-      signature: Signature,
-      sharesDigest: Bytes,
-    }),
-  ),
-});
-export type DealerCommitments = z.output<typeof DealerCommitments>;
-
 const Excluded = defineClusterFrame("excluded", {
   entry: ProvenEntry,
   certificate: z.nullable(Certificate),
@@ -104,7 +91,6 @@ const RefusalReason = z.enum([
   "not_open",
   "closed",
   "too_late",
-  "too_few_voters",
 ]);
 export type RefusalReason = z.output<typeof RefusalReason>;
 
@@ -151,13 +137,11 @@ export const ServerFrame = z.union([
   Proposal,
   Certificate,
   defineRecord({ tag: z.literal("counted"), receipt: Receipt }),
-  DealerCommitments,
   defineClusterFrame("poll", {}),
   defineClusterFrame("dissolve_request", {}),
   Excluded,
   Refused,
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
-  defineRecord({ tag: z.literal("presence_request"), challenge: Bytes32 }),
   defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
   defineRecord({ tag: z.literal("deposit_request"), isExclusive: z.boolean() }),
   defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry }),
@@ -213,7 +197,6 @@ const DeviceFrame = z.union([
   defineClusterFrame("confirm", { signature: Signature, macs: Bytes }),
   defineClusterFrame("release", { partialSum: Bytes }),
   defineClusterFrame("complaint", {}),
-  defineClusterFrame("report", { position: Position }),
   defineClusterFrame("progress", {
     memberCount: Position,
     confirmation: z.nullable(Signature),
@@ -221,7 +204,6 @@ const DeviceFrame = z.union([
   }),
   defineClusterFrame("dissolve", { keys: RosterKeys, signature: MemberSignature }),
   defineRecord({ tag: z.literal("present") }),
-  defineRecord({ tag: z.literal("presence_proof"), challenge: Bytes32, signature: Signature }),
 ]);
 export type DeviceFrame = z.output<typeof DeviceFrame>;
 

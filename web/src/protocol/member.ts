@@ -1,14 +1,13 @@
-/** A device's answers to its coordinator: deal, confirm, release, report or dissolve. */
+/** A device's answers to its coordinator: deal, confirm, release or dissolve. */
 
-import { areArraysEqual, getItem, zipArrays } from "../arrays.ts";
+import { areArraysEqual } from "../arrays.ts";
 import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { computeRemainderCommitment } from "../crypto/ballot.ts";
 import { encodePoint, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
-import { signMessage, verifySignature } from "../crypto/signing.ts";
+import { signMessage } from "../crypto/signing.ts";
 import { verifyServerSignatures } from "../election/checkpoint.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
-import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
 import { authenticateSigners, computeMacs } from "./confirmation-macs.ts";
 import type { ElectionContext } from "./context.ts";
@@ -20,7 +19,7 @@ import {
   computeSetDigest,
   computeSharesDigest,
 } from "./digests.ts";
-import type { Certificate, DealerCommitments, DeviceFrame, Proposal, Roster } from "./frames.ts";
+import type { Certificate, DeviceFrame, Proposal, Roster } from "./frames.ts";
 import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
 import {
@@ -104,7 +103,7 @@ export class Member {
         partialSum = this.#exchange.sumShares(await this.#exchange.decryptShares(proposal));
       } catch (error) {
         if (!(error instanceof InvalidShareError)) throw error;
-        return { tag: "report", clusterId, position: error.position };
+        return { tag: "complaint", clusterId };
       }
       if (!this.#exchange.matchesCommitments(partialSum, proposal.commitments)) {
         return { tag: "complaint", clusterId };
@@ -116,35 +115,6 @@ export class Member {
     }
     const signature = await this.#signSet(proposal.positions);
     return { tag: "confirm", clusterId, signature, macs: computeMacs(seat, proposal.positions) };
-  }
-
-  /** Reports a dealer whose share contradicts its own signed commitments. */
-  async reportDealer({ clusterId, proposal, dealers }: DealerCommitments): Promise<DeviceFrame> {
-    const { cluster } = this.seat;
-    verifySet(cluster, proposal.positions);
-    const dealerPositions = dealers.map((dealer) => dealer.position);
-    if (!areArraysEqual(dealerPositions, proposal.positions)) {
-      throw new VerificationError("the dealer commitments do not match the proposed set");
-    }
-    const shares = await this.#exchange.decryptShares(proposal);
-    const invalidPositions: number[] = [];
-    for (const [dealer, share] of zipArrays(dealers, shares)) {
-      const { position, commitments, signature, sharesDigest } = dealer;
-      const digest = computeDealDigest(clusterId, position, commitments, sharesDigest);
-      const key = getItem(cluster.keys.signingKeys, position - 1);
-      await verifyNamed(`deal of position ${position}`, () =>
-        verifySignature(key, digest, signature),
-      );
-      if (!this.#exchange.matchesCommitments(this.#exchange.sumShares([share]), commitments)) {
-        invalidPositions.push(position);
-      }
-    }
-    if (invalidPositions.length > 0) {
-      // Members choose differently, so that one dissolve names several dealers.
-      const position = getItem(invalidPositions, this.seat.position % invalidPositions.length);
-      return { tag: "report", clusterId, position };
-    }
-    throw new VerificationError("every share is valid, so the summed commitments are wrong");
   }
 
   /** Returns the partial sum, if this member confirmed the certified set and has not dissolved. */

@@ -1,7 +1,7 @@
 /** The rules for a roster, a set, a certificate and a dissolve proof. */
 
-import * as z from "zod/mini";
-import { getItem, hasDuplicates, isStrictlyAscending } from "../arrays.ts";
+import type * as z from "zod/mini";
+import { hasDuplicates, isStrictlyAscending } from "../arrays.ts";
 import { concatBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { verifySignature } from "../crypto/signing.ts";
@@ -13,12 +13,7 @@ import {
   RosterKeys,
   verifyMemberSignatures,
 } from "../election/cluster.ts";
-import {
-  computeDissolveQuorum,
-  computeRequiredUnexposed,
-  computeThreshold,
-  MIN_SET_SIZE,
-} from "../election/limits.ts";
+import { computeDissolveQuorum, computeThreshold, MIN_SET_SIZE } from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
@@ -30,16 +25,15 @@ import type { Certificate, Roster } from "./frames.ts";
 export const Cluster = defineRecord({
   clusterId: Bytes32,
   keys: RosterKeys,
-  exposureCounts: z.array(Index),
   threshold: Index,
 });
 export type Cluster = z.output<typeof Cluster>;
 
 export function getClusterSize(cluster: Cluster): number {
-  return cluster.exposureCounts.length;
+  return cluster.keys.signingKeys.length;
 }
 
-/** Returns the cluster of `roster`, after checking its size and that its voters are distinct. */
+/** Returns the cluster of `roster`, if it has enough distinct, unexposed voters. */
 export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
   const headers = roster.members.map((member) => member.header);
   if (headers.length < MIN_SET_SIZE) {
@@ -50,14 +44,16 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
   if (hasDuplicates(headers.map((header) => header.voterIndex))) {
     throw new VerificationError("roster lists a voter twice");
   }
+  if (headers.some((header) => header.exposureCount > 0)) {
+    throw new VerificationError("roster lists an exposed voter");
+  }
   const joinIds = concatBytes(...headers.map((header) => computeJoinId(manifest.digest, header)));
   const keys = {
     rosterDigest: hashFields("roster", roster.nonce, joinIds),
     signingKeys: headers.map((header) => header.signingKey),
   };
-  const exposureCounts = headers.map((header) => header.exposureCount);
   const threshold = computeThreshold(headers.length);
-  return { clusterId: computeClusterId(manifest.digest, keys), keys, exposureCounts, threshold };
+  return { clusterId: computeClusterId(manifest.digest, keys), keys, threshold };
 }
 
 /**
@@ -86,14 +82,6 @@ export function verifySet(cluster: Cluster, positions: readonly number[]): void 
   if (positions.length < MIN_SET_SIZE) {
     throw new VerificationError(
       `set has ${positions.length} members, expected at least ${MIN_SET_SIZE}`,
-    );
-  }
-  const counts = positions.map((position) => getItem(cluster.exposureCounts, position - 1));
-  const unexposedCount = counts.filter((count) => count === 0).length;
-  const requiredCount = computeRequiredUnexposed(counts);
-  if (unexposedCount < requiredCount) {
-    throw new VerificationError(
-      `set has ${unexposedCount} unexposed members, expected at least ${requiredCount}`,
     );
   }
 }

@@ -26,12 +26,8 @@ import type { Proposal, Roster } from "./frames.ts";
 import { deriveShareKey } from "./pair-keys.ts";
 import { getClusterSize } from "./roster.ts";
 
-/** The share from the dealer at `position` cannot be decrypted or decoded. */
-export class InvalidShareError extends VerificationError {
-  constructor(readonly position: number) {
-    super(`the share from position ${position} is invalid`);
-  }
-}
+/** A dealer's share cannot be decrypted or decoded. */
+export class InvalidShareError extends VerificationError {}
 
 /** Returns the secret shared with each member of `roster`, the caller included. */
 export async function derivePairSecrets(
@@ -90,7 +86,9 @@ export class ShareExchange {
       }),
     );
     return zipArrays(positions, results).map(([sender, result]) => {
-      if (result.status === "rejected") throw new InvalidShareError(sender);
+      if (result.status === "rejected") {
+        throw new InvalidShareError(`the share from position ${sender} is invalid`);
+      }
       return result.value;
     });
   }

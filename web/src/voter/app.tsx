@@ -156,7 +156,6 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         return (
           <FailureScreen
             reason={view.reason}
-            isExposed={view.isExposed}
             onRetry={() => {
               if (code) openCode(code);
               else finishSession();

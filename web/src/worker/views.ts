@@ -51,7 +51,7 @@ export type SessionView =
   | DepositView
   | { kind: "pending_deposit"; canVoteAgain: boolean }
   | OutcomeView
-  | { kind: "failure"; reason: PageFailure; isExposed?: boolean };
+  | { kind: "failure"; reason: PageFailure };
 
 /** `tag` identifies the code only to those who have it. `codeSuffix` is its checksum. */
 export interface Member {

@@ -118,9 +118,6 @@ export class VoterRunner {
       if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
         return describeResult({ ...result, reason: "already_voted" });
       }
-      if (result?.reason === "too_few_voters") {
-        return { kind: "failure", reason: result.reason, isExposed: this.client.device.isExposed };
-      }
       if (result) return describeResult(result);
       // The other tab's cast has ended without a receipt.
       return wait.hasStarted && this.client.device.castId !== null ? noReceipt : null;

@@ -16,7 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rollbacks import RootSource
-from ruvera.ledger.rules import closing, clusters, deposits, exposure, keys, recovery, trustee_key
+from ruvera.ledger.rules import closing, clusters, deposits, keys, recovery, trustee_key
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -55,11 +55,8 @@ def judge_entry(
 
 
 def _is_unsupported(state: ElectionState, entry: Entry) -> bool:
-    if isinstance(entry, trustee_key_entries.TrusteeKeyEntry):
-        return not state.manifest.has_trustee_key
-    if state.manifest.trustees:
-        return isinstance(entry, entries.ExposureProved)
-    return isinstance(entry, deposit_entries.DepositEntry)
+    is_key_entry = isinstance(entry, trustee_key_entries.TrusteeKeyEntry)
+    return is_key_entry and not state.manifest.has_trustee_key
 
 
 def _accept_entry(_state: ElectionState, _entry: Entry) -> Verdict:
@@ -100,10 +97,8 @@ _RULES: _Rules = {
     Amended: (_KEY_GENERATION + _OPEN, _judge_amended),
     entries.ClusterOpened: (_OPEN, clusters.judge_cluster_opened),
     entries.ClusterReassigned: (_OPEN, clusters.judge_cluster_reassigned),
-    entries.ExposureProved: (_OPEN, exposure.judge_exposure_proved),
     entries.SubtotalCommitted: (_OPEN, clusters.judge_subtotal_committed),
     entries.ClusterAborted: (_OPEN, clusters.judge_cluster_aborted),
-    entries.AbortRequested: (_OPEN, clusters.judge_abort_requested),
     deposit_entries.DepositsRecorded: (_OPEN, deposits.judge_deposits_recorded),
     deposit_entries.DepositsChecked: (_OPEN, deposits.judge_deposits_checked),
     deposit_entries.DepositVoided: (_OPEN, deposits.judge_deposit_voided),

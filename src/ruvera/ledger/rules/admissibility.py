@@ -20,10 +20,9 @@ def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
     """Require valid signatures and points in the entries of clusters, deposits and trustees."""
     if isinstance(entry, entries.ClusterOpened):
         entries.verify_signed_entry(manifest, entry, entry.coordinator)
-        if manifest.trustees:
-            fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
-            digest = entries.compute_opening_digest(manifest.digest, *fields)
-            verify_server_signatures(manifest, digest, entry.attestations, manifest.fault_limit + 1)
+        fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
+        digest = entries.compute_opening_digest(manifest.digest, *fields)
+        verify_server_signatures(manifest, digest, entry.attestations, manifest.fault_limit + 1)
     elif isinstance(entry, entries.SubtotalCommitted):
         _verify_attested_subtotal(manifest, entry)
     elif isinstance(entry, DepositsRecorded):

@@ -37,17 +37,13 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
         return Verdict(Rejection.TOO_MANY_CLUSTERS)
     voters = entry.voter_indexes
     unreserved = state.list_unavailable_voters(voters)
-    if state.manifest.trustees:
-        current_keys = map(state.amendments.get_granted_key, voters)
-        barred = [
-            voter
-            for voter, key in zip(voters, current_keys, strict=True)
-            if key and key not in entry.granted_keys
-        ]
-    else:
-        barred = state.failed_reservations.list_barred_voters(entry.coordinator, voters)
-    if barred:
-        unreserved = [voter for voter in voters if voter in unreserved or voter in barred]
+    current_keys = map(state.amendments.get_granted_key, voters)
+    if outdated_voters := [
+        voter
+        for voter, key in zip(voters, current_keys, strict=True)
+        if key and key not in entry.granted_keys
+    ]:
+        unreserved = [voter for voter in voters if voter in unreserved or voter in outdated_voters]
     return Verdict(unreserved_voters=tuple(unreserved))
 
 
@@ -71,18 +67,6 @@ def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommit
         return Verdict(rejection)
     if entry.prefix_digest != state.open_clusters[entry.subtotal.cluster_id].prefix_digest:
         return Verdict(Rejection.WRONG_PREFIX)
-    return Verdict()
-
-
-def judge_abort_requested(state: ElectionState, entry: entries.AbortRequested) -> Verdict:
-    cluster = state.open_clusters.get(entry.cluster_id)
-    if cluster is None:
-        return Verdict(Rejection.CLUSTER_NOT_OPEN)
-    if entry.cluster_id in state.abort_requests:
-        return Verdict(Rejection.DUPLICATE)
-    if entry.requester not in (cluster.coordinator, state.leader):
-        return Verdict(Rejection.VERIFICATION_FAILED)
-    entries.verify_signed_entry(state.manifest, entry, entry.requester)
     return Verdict()
 
 

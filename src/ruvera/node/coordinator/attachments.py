@@ -28,7 +28,7 @@ def is_attachment_proved(
         if cluster is None or cluster.opening is None:
             return True  # Without reservations, the cluster can only dissolve.
         if voter not in cluster.opening.voter_indexes:
-            return rosters.has_joins(message.cluster_id, [voter])
+            return rosters.has_join(message.cluster_id, voter)
         verify_header(manifest, header, find_join_key(context.electorate, header))
     except VerificationError:
         return False

@@ -53,7 +53,7 @@ class TicketClaims:
         """Call `on_granted` once a confirmation quorum is locked, or now if no claim is needed."""
         context, tickets = self._context, message.tickets
         delay_s = abs(context.runtime.get_wall_time_s() - message.sent_at_s)
-        if not message.may_cancel or (delay_s < PROBE_DELAY_S and not message.needs_claim):
+        if delay_s < PROBE_DELAY_S and not message.needs_claim:
             on_granted()
             return
         claim_count = sum(claim.lobby == lobby for claim in self._claims.values())

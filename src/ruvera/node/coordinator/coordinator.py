@@ -1,10 +1,9 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
 from collections import defaultdict, deque
-from collections.abc import Callable
 from functools import partial
 
-from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, ExposureProved, Verdict
+from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.ledger.state import Phase
 from ruvera.node import timing
@@ -35,7 +34,6 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
-from ruvera.protocol.roster import build_roster
 from ruvera.runtime import ConditionalTimer
 from ruvera.serialization import encode
 
@@ -43,8 +41,8 @@ from ruvera.serialization import encode
 MAX_EARLY_ATTACH_COUNT = MAX_CLUSTER_SIZE
 MAX_ROUND_COUNT = 500
 # A former coordinator's certificate can overtake a dissolve, which then has to be reconsidered.
-# The new poll begins well before the dissolve counts as stalled.
-REPOLL_AFTER_S = Dissolving.stall_timeout_s / 2
+# The new poll begins well before the servers abort the cluster.
+REPOLL_AFTER_S = timing.DEVICE_TIMEOUT_S / 2
 # Gateways soon collect Dissolve statements, and a certificate for the others could then leave
 # neither group a quorum.
 REPOLL_OUTAGE_S = MIN_CLUSTER_AGE_S - timing.DEVICE_TIMEOUT_S
@@ -60,8 +58,6 @@ class Coordinator:
         fetcher: EvidenceFetcher,
         rosters: RosterCache,
         election_clock: ElectionClock,
-        is_overloaded: Callable[[], bool],
-        get_cluster_age_s: Callable[[bytes], float],
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
         self._context = context
@@ -69,9 +65,7 @@ class Coordinator:
         self._fetcher = fetcher
         self._rosters = rosters
         self._election_clock = election_clock
-        self._is_overloaded = is_overloaded
-        self._get_cluster_age_s = get_cluster_age_s
-        self._standby = Standby(context, rosters)
+        self._standby = Standby(context)
         self._clock = LiveClock(context)
         self._last_live_s = context.runtime.get_monotonic_s()
         self._claims = TicketClaims(context)
@@ -93,7 +87,6 @@ class Coordinator:
         context.runtime.subscribe(AttestJoins, partial(attest_joins, context))
         context.runtime.subscribe(JoinsAttested, self._handle_attestation)
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
-        context.machine.subscribe(self._handle_exposure_proof, ExposureProved)
 
     def start(self) -> None:
         """Take over the clusters of the previous process, once the ledger is live."""
@@ -110,12 +103,7 @@ class Coordinator:
         start_round = partial(self._start_round, sender, message, deals)
         # Members who deal in a region that is cut off must dissolve before they can join again.
         on_granted = partial(context.connectivity.call_when_connected, start_round)
-        self._rosters.call_when_stored(
-            sender,
-            deals.cluster.cluster_id,
-            lambda: encode(build_roster(context.electorate, message.nonce, deals.headers)),
-            partial(self._claims.claim_tickets, sender, message, on_granted),
-        )
+        self._claims.claim_tickets(sender, message, on_granted)
 
     def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:
         context = self._context
@@ -140,11 +128,8 @@ class Coordinator:
             return
         cluster_round = self._create_round(cluster_id, message.tickets)
         stage = CollectingDeals(cluster_round, lobby, message, deals)
-        # Local members get the roster while the opening may still wait for an acknowledgement.
-        local_count = sum(item.gateway == context.runtime.server_index for item in message.tickets)
-        opening = stage.opening if 2 * local_count > len(voters) else None
-        standby_roster = StandbyRoster(cluster_id, encode(message), opening)
-        context.runtime.broadcast(stage.standbys, standby_roster)
+        self._rosters.add_roster(cluster_id, stage.roster)
+        context.runtime.broadcast(stage.standbys, StandbyRoster(cluster_id, encode(message)))
         cluster_round.enter_stage(stage)
 
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
@@ -186,27 +171,15 @@ class Coordinator:
             # Deferred, because a later entry of the same commit may end the cluster.
             self._context.runtime.call_later(0, self._take_over_orphans)
 
-    def _handle_exposure_proof(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
-        if not isinstance(entry, ExposureProved) or not self._is_responsible(entry.cluster_id):
-            return
-        cluster_round = self.rounds.get(entry.cluster_id)
-        # After a long outage, the next tick polls the members again instead.
-        is_recent = self._context.runtime.get_monotonic_s() - self._last_live_s < REPOLL_OUTAGE_S
-        if cluster_round is not None and is_recent and self._context.may_count_ballots:
-            cluster_round.stage.advance()
-
     def _handle_tick(self) -> None:
         self._take_over_orphans()
-        is_overloaded, now_s = self._is_overloaded(), self._context.runtime.get_monotonic_s()
+        now_s = self._context.runtime.get_monotonic_s()
         is_long_outage = now_s - self._last_live_s >= REPOLL_OUTAGE_S
         is_interrupted = is_long_outage or not self._context.may_count_ballots
         if self._context.replica.is_live:
             self._last_live_s = now_s
         for cluster_id, cluster_round in list(self.rounds.items()):
             stage = cluster_round.stage
-            if is_overloaded:
-                # Gateways then limit new connections, so an absent member may still be connecting.
-                stage.restart_stall_timer()
             if not self._is_responsible(cluster_id):
                 # Dropping the stage frees the encrypted shares without waiting for the collector.
                 self.rounds.pop(cluster_id).stage = RoundStage(cluster_round)
@@ -217,7 +190,7 @@ class Coordinator:
             ):
                 self._poll_members(cluster_round)
             else:
-                cluster_round.check_timers(self._get_cluster_age_s(cluster_id))
+                cluster_round.check_timers()
 
     def _is_responsible(self, cluster_id: bytes) -> bool:
         state, own_index = self._context.state, self._context.runtime.server_index

@@ -1,26 +1,19 @@
 """The first stage of a round: send the roster, reserve the voters and wait for their deals."""
 
-from collections.abc import Mapping
 from math import inf
 
-from ruvera.election.checkpoint import ServerSignature
-from ruvera.election.entries import ClusterOpened, ExposureProved, encode_entry
-from ruvera.election.exposure import is_balanced
-from ruvera.election.limits import compute_confirmation_quorum, compute_holder_count
+from ruvera.election.entries import ClusterOpened, encode_entry
+from ruvera.election.limits import MIN_SET_SIZE, compute_confirmation_quorum, compute_holder_count
 from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.join_attestations import JoinAttestations
 from ruvera.node.coordinator.messages import AttestJoins
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.lobby.messages import StartCluster, Ticket
-from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
-from ruvera.node.lobby.tickets import is_ticket_current
 from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
-    QUIET_PERIOD_S,
-    ROSTER_TIMEOUT_S,
 )
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
@@ -52,14 +45,6 @@ def compute_deal_timeout_s(
     return min(timeout_s * (1 + ticket.join.header.attempt**2), DEVICE_TIMEOUT_S)
 
 
-def trim_set(exposure_counts: Mapping[int, int]) -> tuple[int, ...] | None:
-    """Return the largest balanced set of the positions in `exposure_counts`, or None."""
-    positions = sorted(exposure_counts, key=lambda position: (exposure_counts[position], position))
-    while positions and not is_balanced(exposure_counts[position] for position in positions):
-        positions.pop()
-    return tuple(sorted(positions)) or None
-
-
 class CollectingDeals(RoundStage):
     """Collects deals until every member has dealt or timed out."""
 
@@ -70,14 +55,11 @@ class CollectingDeals(RoundStage):
         context = cluster_round.context
         own_index = context.runtime.server_index
         self._deals = deals
-        cluster_round.roster = encode(
+        self.roster = cluster_round.roster = encode(
             build_roster(context.electorate, message.nonce, deals.headers)
         )
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)
-        self._is_last, self._may_retry = message.is_last, message.may_retry
-        self._retry_timeout_s = message.retry_timeout_ms / 1000
-        self._late_deal_timeout_s = min(message.deal_timeout_ms / 1000, QUIET_PERIOD_S)
         placement = cluster_round.placement
         self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
         self._quorum = compute_confirmation_quorum(deals.cluster.size)
@@ -88,21 +70,9 @@ class CollectingDeals(RoundStage):
         self._holders = (own_index, *cluster_round.placement.select_first_holders(other_count))
         self._lobby, self._nonce = lobby, message.nonce
         self._submitter = RetryingSubmitter(context)
-        self._proof: ExposureProved | None = None
-        # With trustees, the opening exists once its attestations have arrived.
+        # The opening exists once its attestations have arrived.
         self.opening: bytes | None = None
         self.attestations: JoinAttestations | None = None
-        if context.manifest.trustees:
-            return
-        voters = tuple(
-            voter for voter, item in self._tickets.items() if is_ticket_current(context.state, item)
-        )
-        self._build_opening(voters)
-        if context.state.needs_roster_proof(voters):
-            members = tuple(header.voter_index for header in deals.headers)
-            self._proof = ExposureProved(
-                cluster_round.cluster_id, members, cluster_round.roster, b""
-            )
 
     @property
     def standbys(self) -> tuple[int, ...]:
@@ -110,7 +80,7 @@ class CollectingDeals(RoundStage):
         return self._holders[1:2]
 
     def build_request(self, voter: int) -> bytes | None:
-        return self.round.roster if voter in self._pending_tickets else self._dissolve_request
+        return self.roster if voter in self._pending_tickets else self._dissolve_request
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         if isinstance(reply, Deal) and voter in self._pending_tickets:
@@ -131,20 +101,15 @@ class CollectingDeals(RoundStage):
                 self._collect_attestations()
             if self.opening is not None:
                 self._submitter.submit_if_due(self.opening)
-            self._submit_proof()
             return
         age_s = self.get_age_s()
-        max_age_s = max(DEVICE_TIMEOUT_S, self._late_deal_timeout_s)
-        is_final = not self._pending_tickets or age_s >= max_age_s
+        is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
         can_propose = len(self._deals.deals) >= self._quorum and self._dissolve_request is None
         # Members of a failed gateway have come back on other gateways by then.
         is_overdue = age_s >= FAILURE_DETECTION_S
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
-        if self._should_retry():
-            self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
-            self.round.enter_stage(Dissolving(self.round))
-        elif can_propose and (positions := self._select_set(reservation.reserved_voters)):
+        if can_propose and (positions := self._select_set(reservation.reserved_voters)):
             # No dealer needs much longer for its confirmation than for its deal.
             timeout_s = max(FAILURE_DETECTION_S, 2 * self._last_deal_age_s)
             stage = Confirming(self.round, self._deals, positions, self._holders, timeout_s)
@@ -152,7 +117,7 @@ class CollectingDeals(RoundStage):
         elif is_final or (can_propose and not reservation.reserved_voters):
             self.round.absent_voters = self._deals.list_voters_except(self._deals.deals)
             self.round.enter_stage(Dissolving(self.round))
-        elif is_overdue and self.has_companions() and not self._dissolve_request:
+        elif is_overdue and not self._dissolve_request:
             self._request_dissolve()
 
     def _collect_attestations(self) -> None:
@@ -163,61 +128,23 @@ class CollectingDeals(RoundStage):
             request = AttestJoins(self._nonce, tuple(self._deals.headers), voters)
             self.attestations = JoinAttestations(context, self.round.placement, cluster_id, request)
         if quorum := self.attestations.get_quorum():
-            self._build_opening(voters, self.attestations.granted_keys, quorum)
+            entry = ClusterOpened(
+                cluster_id,
+                self._holders[0],
+                voters,
+                self._holders,
+                self._lobby,
+                granted_keys=self.attestations.granted_keys,
+                attestations=quorum,
+            )
+            self.opening = encode_entry(sign_entry(context, entry))
         else:
             self.attestations.request_if_due()
-
-    def _build_opening(
-        self,
-        voters: tuple[int, ...],
-        granted_keys: tuple[bytes, ...] = (),
-        attestations: tuple[ServerSignature, ...] = (),
-    ) -> None:
-        context, cluster_id = self.round.context, self.round.cluster_id
-        entry = ClusterOpened(
-            cluster_id,
-            self._holders[0],
-            voters,
-            self._holders,
-            self._lobby,
-            granted_keys=granted_keys,
-            attestations=attestations,
-        )
-        self.opening = encode_entry(sign_entry(context, entry))
 
     def _has_current_key(self, voter: int) -> bool:
         ticket = self._tickets[voter]
         signature = ticket.join.header.signature
         return not self.round.context.electorate.is_superseded(voter, ticket.join_id, signature)
-
-    def _submit_proof(self) -> None:
-        """Let the proof commit with the opening. `Confirming` repeats a lost submission."""
-        if self._proof is not None:
-            self.round.context.replica.submit(encode_entry(self._proof))
-            self._proof = None
-
-    def _should_retry(self) -> bool:
-        """Return whether to dissolve a last cluster that would strand a voter who is present.
-
-        For a barred dealer, the dissolve displaces the other members' bars, which leaves the lobby
-        more coordinators. A voter with a new join gets an absence, which limits its repetitions.
-        So does one with an invalid deal, which its gateway may have corrupted.
-        """
-        context, deals = self.round.context, self._deals
-        has_time = self._may_retry or self.get_age_s() < self._retry_timeout_s
-        if not has_time or len(deals.deals) < self._quorum:
-            return False
-        state, absent_voters = context.state, set(deals.list_voters_except(deals.deals))
-        barred_dealers = state.failed_reservations.list_barred_voters(
-            context.runtime.server_index, self._tickets.keys() - absent_voters
-        )
-        may_await_rejoin = self._may_retry and self._late_deal_timeout_s
-        invalid_dealers = absent_voters - self._pending_tickets.keys()
-        present_voters = self.round.rejoined_voters | invalid_dealers if may_await_rejoin else set()
-        return any(map(state.is_free, barred_dealers)) or any(
-            state.get_absence_count(voter) < MAX_ABSENCE_COUNT
-            for voter in absent_voters & present_voters
-        )
 
     def _request_dissolve(self) -> None:
         """Give up on the set, but keep offering the roster, since only dealers can dissolve."""
@@ -235,27 +162,19 @@ class CollectingDeals(RoundStage):
             2 * self._threshold_age_s,
             *(compute_deal_timeout_s(item, self._is_retry_quick, deal_bytes) for item in tickets),
         )
-        if not self._is_last:
-            if age_s < timeout_s < self._timer_age_s:
-                # A tick would be too coarse, since this timeout is on the path of every receipt.
-                self._timer_age_s = timeout_s
-                context.runtime.call_later(timeout_s - age_s, lambda: self.round.stage.advance())
-            return age_s < timeout_s
-        # No further cluster may form, so a member has time to fail over to another gateway.
-        return (
-            age_s < max(timeout_s, ROSTER_TIMEOUT_S)
-            or age_s < self._late_deal_timeout_s
-            or not all(context.liveness.is_responsive(ticket.gateway) for ticket in tickets)
-        )
+        if age_s < timeout_s < self._timer_age_s:
+            # A tick would be too coarse, since this timeout is on the path of every receipt.
+            self._timer_age_s = timeout_s
+            context.runtime.call_later(timeout_s - age_s, lambda: self.round.stage.advance())
+        return age_s < timeout_s
 
     def _select_set(self, reserved_voters: tuple[int, ...]) -> tuple[int, ...] | None:
-        """Return the positions of a balanced set of reserved dealers with current keys, or None."""
-        context, exposure_counts = self.round.context, {}
-        for voter, ticket in self._tickets.items():
-            position, header = self._deals.positions[voter], ticket.join.header
-            is_dealer = position in self._deals.deals
-            if voter in reserved_voters and is_dealer and self._has_current_key(voter):
-                exposure_counts[position] = context.state.get_exposure_count(
-                    voter, header.exposure_count
-                )
-        return trim_set(exposure_counts)
+        """Return the positions of the reserved dealers with current keys, unless too few."""
+        positions = tuple(
+            position
+            for voter, position in self._deals.positions.items()
+            if position in self._deals.deals
+            and voter in reserved_voters
+            and self._has_current_key(voter)
+        )
+        return positions if len(positions) >= MIN_SET_SIZE else None

@@ -2,11 +2,9 @@
 
 from msgspec.structs import replace
 
-from ruvera.node.coordinator.exposure_prover import ExposureProver
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Ending, Round, RoundStage
 from ruvera.node.evidence.replication import EvidenceReplication
-from ruvera.node.timing import ARRIVAL_SPREAD_S, DEVICE_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector, ReleaseCollector
 from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest, Progress, Release
 from ruvera.protocol.roster import map_positions
@@ -21,32 +19,21 @@ class Certifying(RoundStage):
         cluster_round: Round,
         replication: EvidenceReplication,
         confirmations: ConfirmationCollector,
-        prover: ExposureProver | None = None,
     ) -> None:
         super().__init__(cluster_round)
         self._replication = replication
         self._confirmations = confirmations
-        draft = replication.verified_draft.draft
-        self._prover = prover or ExposureProver(
-            cluster_round.context, cluster_round.cluster_id, draft
-        )
 
     def advance(self) -> None:
-        self._prover.submit_if_needed()
-        replication, state = self._replication, self.round.context.state
-        if not replication.is_draft_replicated:
-            replication.retry_if_overdue()
-        elif replication.permits:
+        replication = self._replication
+        if replication.is_draft_replicated and replication.permits:
             self.round.enter_stage(Releasing(self.round, replication, self._confirmations))
-        elif state.is_exposure_covered(self.round.cluster_id):
+        else:
             replication.retry_if_overdue()
 
 
 class Releasing(RoundStage):
     """Sends the certificate and waits for a threshold of correct releases."""
-
-    # An abort now exposes every member, so one has time to fail over and then to reply.
-    stall_timeout_s = ARRIVAL_SPREAD_S + DEVICE_TIMEOUT_S
 
     def __init__(
         self,
@@ -60,12 +47,6 @@ class Releasing(RoundStage):
         self._replication = replication
         self._positions = map_positions(replication.verified_draft.draft.headers)
         self._releases = ReleaseCollector(replication.verified_draft, self._certificate)
-        self._prover = ExposureProver(
-            cluster_round.context,
-            cluster_round.cluster_id,
-            replication.verified_draft.draft,
-            self._certificate,
-        )
 
     def build_request(self, voter: int) -> bytes | None:
         position = self._positions.get(voter)
@@ -83,8 +64,6 @@ class Releasing(RoundStage):
             subtotal, completion = self._releases.result
             self._replication.send_completion(subtotal, encode(completion))
             self.round.enter_stage(Attesting(self.round, self._replication))
-        elif self.get_age_s() >= DEVICE_TIMEOUT_S:
-            self._prover.submit_if_needed()
 
 
 class Attesting(RoundStage):
@@ -103,8 +82,6 @@ class Attesting(RoundStage):
 
 class Dissolving(RoundStage):
     """Asks every member for its Dissolve statement."""
-
-    stall_timeout_s = DEVICE_TIMEOUT_S
 
     def __init__(self, cluster_round: Round) -> None:
         super().__init__(cluster_round)

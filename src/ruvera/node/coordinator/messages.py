@@ -44,12 +44,6 @@ class AdoptionRequest(Record, frozen=True, tag="adoption_request"):
     voter_index: Index
 
 
-class AmendmentBlocked(Record, frozen=True, tag="amendment_blocked"):
-    """Tells the leader that a reservation keeps the officer from restoring an amendment."""
-
-    cluster_id: Bytes32
-
-
 class RosterRequest(Record, frozen=True, tag="roster_request"):
     """Asks for a RosterCopy. A server without one does not answer."""
 
@@ -64,11 +58,10 @@ class RosterCopy(Record, frozen=True, tag="roster_copy"):
 
 
 class StandbyRoster(Record, frozen=True, tag="standby_roster"):
-    """Gives a cluster's first successor its encoded StartCluster, and any `opening` to submit."""
+    """Gives a cluster's first successor its encoded StartCluster."""
 
     cluster_id: Bytes32
     start: bytes
-    opening: bytes | None = None
 
 
 class AttestJoins(Record, frozen=True, tag="attest_joins"):

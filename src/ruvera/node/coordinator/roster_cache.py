@@ -4,17 +4,12 @@ A device can sign Dissolve only after it has seen the roster. Without these copi
 could neither finish nor dissolve, and all of its members would be exposed.
 """
 
-from collections.abc import Callable, Iterable
 from contextlib import suppress
 
-from ruvera.election.entries import ClusterOpened, Entry, ExposureProved, Verdict
-from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.election.limits import SPARE_MEMBER_COUNT, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardRequest, RosterCopy, RosterRequest
-from ruvera.node.coordinator.roster_store import RosterStore
-from ruvera.node.coordinator.surplus_reservations import report_surplus_reservations
-from ruvera.node.lobby.rule import SPARE_COUNT
 from ruvera.node.timing import TICKET_REFRESH_INTERVAL_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.roster import verify_roster_frame
@@ -28,41 +23,18 @@ REQUEST_INTERVAL_S = TICKET_REFRESH_INTERVAL_S
 class RosterCache:
     """Keeps the rosters that this server's gateway forwarded, and resends them for a successor."""
 
-    def __init__(self, context: NodeContext, store: RosterStore) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._store = store
         self._frames: dict[bytes, bytes] = {}
         self._verified_join_ids: dict[bytes, dict[int, bytes]] = {}
         self._request_times_s: dict[bytes, float] = {}
         context.runtime.subscribe(RosterRequest, self._handle_request)
         context.runtime.subscribe(RosterCopy, self._handle_copy)
-        context.machine.subscribe(self._handle_opening, ClusterOpened)
-        context.machine.subscribe(self._handle_proof, ExposureProved)
 
     def add_roster(self, cluster_id: bytes, frame: bytes) -> None:
         """Keep the unverified `frame` in memory only, since a peer can put shares into it."""
         if len(frame) <= MAX_ROSTER_BYTES and cluster_id not in self._frames:
-            self._insert_frame(cluster_id, frame)
-            report_surplus_reservations(self._context, cluster_id, frame)
-
-    def call_when_stored(
-        self,
-        sender: int,
-        cluster_id: bytes,
-        build_frame: Callable[[], bytes],
-        callback: Callable[[], None],
-    ) -> None:
-        """Store a roster from `sender`, within its rate limit, and run `callback`."""
-        if self._store.reserve_write(sender):
-            frame = build_frame()
-            self._insert_frame(cluster_id, frame)
-            self._store.write_roster(cluster_id, frame, callback)
-        else:
-            callback()
-
-    def _insert_frame(self, cluster_id: bytes, frame: bytes) -> None:
-        """Evict the oldest frame beyond MAX_ROSTER_COUNT."""
-        self._frames[cluster_id] = frame
+            self._frames[cluster_id] = frame
         if len(self._frames) > MAX_ROSTER_COUNT:
             oldest_id = next(iter(self._frames))
             del self._frames[oldest_id]
@@ -77,22 +49,21 @@ class RosterCache:
     def broadcast_roster(self, cluster_id: bytes) -> None:
         """Send the roster of a cluster without reservations to its members, on any gateway."""
         context = self._context
-        if join_ids := self.list_awaited_joins(cluster_id):
+        if join_ids := self._list_awaited_joins(cluster_id):
             request = ForwardRequest(cluster_id, join_ids, self._frames[cluster_id], True)
             context.runtime.broadcast(context.replica.live_servers, request)
 
-    def list_awaited_joins(self, cluster_id: bytes) -> tuple[bytes, ...]:
+    def _list_awaited_joins(self, cluster_id: bytes) -> tuple[bytes, ...]:
         """Return the join IDs of the roster's free voters, if these suffice to dissolve it."""
         context, join_ids = self._context, self._list_join_ids(cluster_id)
         free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
         # With too few members left for a dissolve, a deal would only expose the dealer.
-        required_count = compute_dissolve_quorum(len(join_ids)) + SPARE_COUNT
+        required_count = compute_dissolve_quorum(len(join_ids)) + SPARE_MEMBER_COUNT
         return free_join_ids if len(free_join_ids) >= required_count else ()
 
-    def has_joins(self, cluster_id: bytes, voters: Iterable[int]) -> bool:
-        """Return whether a valid roster has `voters`. If it is missing, request it."""
-        join_ids = self._list_join_ids(cluster_id)
-        return bool(join_ids) and all(voter in join_ids for voter in voters)
+    def has_join(self, cluster_id: bytes, voter: int) -> bool:
+        """Return whether a valid roster has `voter`. If it is missing, request it."""
+        return voter in self._list_join_ids(cluster_id)
 
     def get_join_ids(self, cluster_id: bytes) -> dict[int, bytes] | None:
         """Return the members' join IDs by voter index, if this server has the roster."""
@@ -132,22 +103,9 @@ class RosterCache:
             self._request_times_s[cluster_id] = now_s
             context.runtime.broadcast(context.replica.live_servers, RosterRequest(cluster_id))
 
-    def _handle_opening(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if (
-            isinstance(entry, ClusterOpened)
-            and verdict.is_accepted
-            and (frame := self._frames.get(entry.cluster_id))
-        ):
-            report_surplus_reservations(self._context, entry.cluster_id, frame)
-
-    def _handle_proof(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        """Keep a proved roster, with which a successor can dissolve it if it was never sent."""
-        if isinstance(entry, ExposureProved) and verdict.is_accepted:
-            self._insert_frame(entry.cluster_id, entry.roster)
-
     def _handle_request(self, sender: int, message: RosterRequest) -> None:
         cluster_id = message.cluster_id
-        if frame := self._frames.get(cluster_id) or self._store.read_roster(cluster_id):
+        if frame := self._frames.get(cluster_id):
             self._context.runtime.send(sender, RosterCopy(cluster_id, frame))
 
     def _handle_copy(self, _sender: int, message: RosterCopy) -> None:

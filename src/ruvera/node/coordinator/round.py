@@ -1,9 +1,7 @@
-"""One cluster on its coordinator: the routes to its members, its stage and its deadline."""
+"""One cluster on its coordinator: the routes to its members, and its stage."""
 
 from collections import Counter
 from collections.abc import Iterable
-from functools import cached_property
-from math import inf
 
 from ruvera.election.cluster import (
     DissolveProof,
@@ -12,7 +10,7 @@ from ruvera.election.cluster import (
     compute_dissolve_digest,
     verify_member_signatures,
 )
-from ruvera.election.entries import AbortRequested, ClusterAborted, SubtotalCommitted, encode_entry
+from ruvera.election.entries import ClusterAborted, SubtotalCommitted, encode_entry
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
@@ -23,13 +21,10 @@ from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.submission import RetryingSubmitter, sign_entry
-from ruvera.node.timing import CLUSTER_TIMEOUT_S, PROBE_DELAY_S, ROUND_TIMEOUT_S
+from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.timing import PROBE_DELAY_S
 from ruvera.protocol.frames import ClusterReply, Dissolve, Progress
 
-# Once other clusters have counted this many ballots during a stage, companions are plentiful. An
-# abort with exposure then delays the members less than waiting for dropouts to return.
-BUSY_BALLOT_COUNT = 50
 # A successor does not know the roster, so it bounds the devices that claim a seat.
 MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 
@@ -37,45 +32,13 @@ MAX_ROUTES_PER_GATEWAY = 2 * MAX_CLUSTER_SIZE
 class RoundStage:
     """One step of a round. The base class requests nothing and ignores replies."""
 
-    stall_timeout_s = inf
-
     def __init__(self, cluster_round: "Round") -> None:
         self.round = cluster_round
-        self._started_s = self._stall_start_s = cluster_round.clock.get_time_s()
-        self._initial_ballot_count = cluster_round.context.state.ballot_count
+        self._started_s = cluster_round.clock.get_time_s()
 
     def get_age_s(self) -> float:
         """Return the live time since this stage began."""
         return self.round.clock.get_time_s() - self._started_s
-
-    def restart_stall_timer(self) -> None:
-        """Count `stall_timeout_s` from now."""
-        self._stall_start_s = self.round.clock.get_time_s()
-
-    def is_stalled(self, cluster_age_s: float) -> bool:
-        """Return whether to abort the cluster before the round's deadline.
-
-        `cluster_age_s` includes the rounds of earlier coordinators.
-        """
-        cluster_round, cluster_id = self.round, self.round.cluster_id
-        if cluster_round.clock.get_time_s() - self._stall_start_s < self.stall_timeout_s:
-            return False
-        cluster = cluster_round.context.state.open_clusters.get(cluster_id)
-        # Members without a reservation who missed the roster may have joined other clusters.
-        is_unreserved = cluster is not None and not cluster.reserved_voters
-        if is_unreserved and not cluster_round.rosters.list_awaited_joins(cluster_id):
-            return True
-        is_abort_useful = cluster_round.placement.companions.is_abort_useful(cluster_id)
-        return self.has_companions() or (is_abort_useful and cluster_age_s >= ROUND_TIMEOUT_S)
-
-    def has_companions(self) -> bool:
-        """Return whether the members would soon find another cluster, or can deposit."""
-        if self.round.context.manifest.trustees:
-            return True
-        ballot_count = self.round.context.state.ballot_count
-        # The ballots of a burst that has ended promise no companions.
-        has_traffic = self.round.placement.traffic.get_voter_rate() > 0
-        return has_traffic and ballot_count - self._initial_ballot_count >= BUSY_BALLOT_COUNT
 
     def handle_unseated_voter(self, gateway: int, message: AttachMember) -> None:
         """Serve a reserved voter whose device has no roster."""
@@ -131,9 +94,6 @@ class Round:
         self.replication: EvidenceReplication | None = None
         self.dissolve_signatures: dict[int, MemberSignature] = {}
         self.absent_voters: tuple[int, ...] = ()
-        self.reported_voters: tuple[int, ...] = ()
-        # The members who wait with another join than the roster's, as on a second device.
-        self.rejoined_voters: set[int] = set()
         self.stage = RoundStage(self)
         # Each member's join ID on each gateway. A route is never replaced, since any server could.
         self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
@@ -143,8 +103,6 @@ class Round:
         self._has_roster = bool(self._routes)
         self._silent_voters: set[int] = set()
         self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
-        self._abort_submitter = RetryingSubmitter(context)
-        self._started_s = clock.get_time_s()
 
     def enter_stage(self, stage: RoundStage) -> None:
         """Make `stage` current and send its requests."""
@@ -162,8 +120,6 @@ class Round:
         else:
             is_member = gateway in routes or self._route_counts[gateway] < MAX_ROUTES_PER_GATEWAY
         if not is_member:
-            if self._has_roster and routes and not message.has_roster:
-                self.rejoined_voters.add(voter)
             return
         self._route_counts[gateway] += gateway not in routes
         if gateway not in routes or (gateway, voter) in self._attachments:
@@ -214,23 +170,12 @@ class Round:
         message = self._attachments.get((gateway, voter))
         return message is None or is_attachment_proved(self.context, self.rosters, gateway, message)
 
-    def check_timers(self, cluster_age_s: float) -> None:
-        """Advance the stage. An overdue one continues until the requested abort is committed."""
+    def check_timers(self) -> None:
+        """Advance the stage. An overdue one continues until the servers abort the cluster."""
         if self.stage.get_age_s() >= PROBE_DELAY_S:
             for voter in self._silent_voters:
                 self.context.liveness.probe_server(next(reversed(self._routes[voter])))
-        if not self.context.manifest.trustees:  # With trustees, an abort needs no request.
-            self._request_abort_if_due(cluster_age_s)
         self.stage.advance()
-
-    def _request_abort_if_due(self, cluster_age_s: float) -> None:
-        if self.context.state.is_grace_blocked:
-            self._started_s = self.clock.get_time_s()
-        is_abort_useful = self.placement.companions.is_abort_useful(self.cluster_id)
-        deadline_s = self._started_s + (ROUND_TIMEOUT_S if is_abort_useful else CLUSTER_TIMEOUT_S)
-        is_overdue = self.clock.get_time_s() >= deadline_s or self.stage.is_stalled(cluster_age_s)
-        if is_overdue and self.cluster_id not in self.context.state.abort_requests:
-            self._abort_submitter.submit_if_due(self._abort_request)
 
     def send_request(self, voter: int) -> None:
         """Send `voter` its pending request of the current stage."""
@@ -259,11 +204,5 @@ class Round:
         signatures[frame.signature.position] = frame.signature
         if len(signatures) >= compute_dissolve_quorum(len(frame.keys.signing_keys)):
             proof = DissolveProof(frame.keys, tuple(signatures.values()))
-            entry = ClusterAborted(self.cluster_id, proof, self.absent_voters, self.reported_voters)
+            entry = ClusterAborted(self.cluster_id, proof, self.absent_voters)
             self.enter_stage(Ending(self, entry))
-
-    @cached_property
-    def _abort_request(self) -> bytes:
-        own_index = self.context.runtime.server_index
-        entry = AbortRequested(self.cluster_id, own_index, self.absent_voters, self.reported_voters)
-        return encode_entry(sign_entry(self.context, entry))

@@ -3,25 +3,19 @@
 A gateway's copy of a roster is usually lost with the coordinator's region, and lacks the ballots.
 """
 
-from contextlib import suppress
 from typing import NamedTuple
 
-from ruvera.election.entries import ClusterOpened, try_decode_entry
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import StandbyRoster
-from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
-from ruvera.protocol.roster import build_roster
 from ruvera.protocol.sizes import compute_max_roster_bytes
-from ruvera.serialization import Decoder, encode
+from ruvera.serialization import Decoder
 
 # Applies to each sender, so a malicious one evicts only its own.
 MAX_ROSTER_COUNT = 32
-# For each sender, which could otherwise use up this server's share of the leader's queue.
-MAX_PENDING_OPENING_COUNT = 4
 
 _decode_start = Decoder[StartCluster](StartCluster, "standby roster").decode
 
@@ -34,10 +28,9 @@ class RecoveredRoster(NamedTuple):
 
 
 class Standby:
-    """Keeps the joins of open clusters in memory, and passes their rosters to `rosters`."""
+    """Keeps the joins of open clusters in memory."""
 
-    def __init__(self, context: NodeContext, rosters: RosterCache) -> None:
-        self._rosters = rosters
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
         # The encoded StartCluster, by sender and cluster ID.
         self._starts: dict[tuple[int, bytes], bytes] = {}
@@ -65,41 +58,13 @@ class Standby:
             raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
         return RecoveredRoster(start, deals)
 
-    def _store_roster(self, sender: int, message: StandbyRoster) -> None:
-        """Keep a copy on disk, since the coordinator may stay down after a crash of all servers."""
-
-        def build_frame() -> bytes:
-            start, deals = self._verify_start(message.cluster_id, message.start)
-            return encode(build_roster(self._context.electorate, start.nonce, deals.headers))
-
-        with suppress(VerificationError):
-            self._rosters.call_when_stored(sender, message.cluster_id, build_frame, lambda: None)
-
     def _handle_roster(self, sender: int, message: StandbyRoster) -> None:
         if len(message.start) > compute_max_roster_bytes(self._context.manifest):
             return
         state = self._context.state
         for key in [key for key in self._starts if state.get_cluster_end_index(key[1])]:
             del self._starts[key]
-        if message.opening is not None and (sender, message.cluster_id) not in self._starts:
-            self._submit_opening(sender, message.cluster_id, message.opening)
         self._starts[sender, message.cluster_id] = message.start
-        self._store_roster(sender, message)
         keys = [key for key in self._starts if key[0] == sender]
         for key in keys[:-MAX_ROSTER_COUNT]:
             del self._starts[key]
-
-    def _submit_opening(self, sender: int, cluster_id: bytes, opening: bytes) -> None:
-        """Reserve the members, so that those who miss the roster in a crash join no other one."""
-        context, state, entry = self._context, self._context.state, try_decode_entry(opening)
-        cluster_ids = {key[1] for key in self._starts if key[0] == sender}
-        if (
-            isinstance(entry, ClusterOpened)
-            and (entry.coordinator, entry.cluster_id) == (sender, cluster_id)
-            and cluster_id not in state.open_clusters
-            and state.get_cluster_end_index(cluster_id) is None
-            and sum(item not in state.open_clusters for item in cluster_ids)
-            < MAX_PENDING_OPENING_COUNT
-            and context.machine.is_admissible(opening)
-        ):
-            context.replica.submit(opening)

@@ -2,35 +2,26 @@
 
 from collections import Counter
 
-from ruvera.election.entries import AbortRequested, ClusterReassigned, encode_entry
+from ruvera.election.entries import ClusterReassigned, encode_entry
 from ruvera.ledger.state import OpenCluster
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.messages import AdoptionRequest, AmendmentBlocked
+from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.coordinator.region_watch import RegionWatch
-from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.coordinator.roster_check import RosterCheck
-from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.aborts import MIN_ABORT_AGE_S
 from ruvera.node.live_clock import MAX_STEP_S, LiveClock
-from ruvera.node.lobby.companions import CompanionWatch
 from ruvera.node.submission import sign_entry
-from ruvera.node.timing import CLUSTER_TIMEOUT_S
 from ruvera.runtime import ConditionalTimer
 
-# Unless members are absent, an honest coordinator ends its round sooner, so any other is replaced.
-COORDINATOR_TIMEOUT_S = timing.ROUND_TIMEOUT_S + timing.DEVICE_TIMEOUT_S
-# After the closing time, the reserve waits for the members of a stalled cluster. Without a reserve,
-# the coordinator is replaced instead.
-GRACE_CLUSTER_TIMEOUT_S = timing.ROUND_TIMEOUT_S / 2
-# With trustees, a successor can then still dissolve the cluster before its abort at 20 s.
-STANDING_COORDINATOR_TIMEOUT_S = timing.DEVICE_TIMEOUT_S + 2 * timing.PEER_TIMEOUT_S
+# A successor can then still dissolve the cluster before the servers abort it.
+COORDINATOR_TIMEOUT_S = timing.DEVICE_TIMEOUT_S + 2 * timing.PEER_TIMEOUT_S
 # A device can invent cluster IDs, and each adoption costs two ledger entries and a round.
 ADOPTION_INTERVAL_PER_VOTER_S = timing.DEVICE_TIMEOUT_S
 MAX_RECENT_ADOPTIONS_PER_SERVER = 200
 # The most ticks that a LiveClock allows between its readings.
 AGE_INTERVAL_S = MAX_STEP_S - timing.TICK_INTERVAL_S
 
-timing.verify_ascending(timing.ROUND_TIMEOUT_S, COORDINATOR_TIMEOUT_S, CLUSTER_TIMEOUT_S / 2)
+timing.verify_ascending(COORDINATOR_TIMEOUT_S, MIN_ABORT_AGE_S)
 
 
 def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) -> None:
@@ -39,32 +30,13 @@ def request_adoption(context: NodeContext, cluster_id: bytes, voter_index: int) 
         context.runtime.send(leader, AdoptionRequest(cluster_id, voter_index))
 
 
-def report_blocked_amendment(context: NodeContext, voter_index: int) -> None:
-    """Ask to abort the cluster of `voter_index`, if it awaits the officer. The caller retries."""
-    leader, cluster_id = (
-        context.replica.leader_index,
-        context.state.get_reserving_cluster(voter_index),
-    )
-    if context.state.is_grace_blocked and leader is not None and cluster_id is not None:
-        context.runtime.send(leader, AmendmentBlocked(cluster_id))
-
-
 class Supervisor:
     """Runs on every server and acts on the leader."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        election_clock: ElectionClock,
-        companions: CompanionWatch,
-        rosters: RosterCache,
-    ) -> None:
-        self._companions = companions
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._election_clock = election_clock
         self._clock = LiveClock(context)
         self._region_watch = RegionWatch(context)
-        self._roster_check = RosterCheck(context, rosters)
         self._first_seen_s: dict[bytes, float] = {}
         self._submitted_s: dict[bytes, float] = {}
         # The time and the adopting server of each recent adoption, by voter.
@@ -80,13 +52,7 @@ class Supervisor:
             context.runtime, timing.TICK_INTERVAL_S, self._handle_tick, self._needs_ticks
         )
         context.runtime.subscribe(AdoptionRequest, self._handle_adoption_request)
-        context.runtime.subscribe(AmendmentBlocked, self._handle_blocked_amendment)
         context.machine.subscribe_commits(self._handle_commit)
-
-    def get_cluster_age_s(self, cluster_id: bytes) -> float:
-        """Return the live time for which this process has seen `cluster_id` open."""
-        now_s = self._clock.get_time_s()
-        return now_s - self._first_seen_s.get(cluster_id, now_s)
 
     def _needs_ticks(self) -> bool:
         has_clusters = self._context.replica.is_leader and self._context.state.open_clusters
@@ -103,17 +69,6 @@ class Supervisor:
         if self._context.state.is_grace_blocked:
             self._first_seen_s = {}  # No cluster can finish until the officer resumes voting.
         self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
-
-    def _handle_blocked_amendment(self, _sender: int, message: AmendmentBlocked) -> None:
-        context, state, cluster_id = self._context, self._context.state, message.cluster_id
-        if (
-            context.replica.is_leader
-            and state.is_grace_blocked
-            and cluster_id in state.open_clusters
-            and cluster_id not in state.abort_requests
-            and cluster_id not in self._submitted_s
-        ):
-            self._submit_entry(AbortRequested(cluster_id, context.runtime.server_index))
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
         replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
@@ -148,31 +103,18 @@ class Supervisor:
             return
         self._region_watch.handle_tick()
         live_servers = set(replica.live_servers)
-        is_past_close = self._election_clock.get_time_until_close_s() <= 0
-        epoch_timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_past_close else COORDINATOR_TIMEOUT_S
-        if has_trustees := bool(self._context.manifest.trustees):
-            epoch_timeout_s = STANDING_COORDINATOR_TIMEOUT_S
         for cluster_id, cluster in list(open_clusters.items()):
             if cluster_id in self._submitted_s:
                 continue
             age_s = now_s - self._first_seen_s.setdefault(cluster_id, now_s)
-            is_aborting = cluster_id in self._context.state.abort_requests
-            is_overdue = age_s >= (cluster.epoch + 1) * (
-                COORDINATOR_TIMEOUT_S if is_aborting else epoch_timeout_s
-            )
+            is_overdue = age_s >= (cluster.epoch + 1) * COORDINATOR_TIMEOUT_S
             if cluster.coordinator in self._context.state.suspended_servers:
                 is_overdue = age_s >= timing.DEVICE_TIMEOUT_S
-            is_awaited = is_past_close and self._companions.is_abort_useful(cluster_id)
-            timeout_s = GRACE_CLUSTER_TIMEOUT_S if is_awaited else CLUSTER_TIMEOUT_S
-            if not (is_aborting or has_trustees) and (
-                age_s >= timeout_s or self._roster_check.is_invented(cluster_id, age_s)
-            ):
-                self._submit_entry(AbortRequested(cluster_id, self._context.runtime.server_index))
-            elif is_overdue or cluster.coordinator not in live_servers:
+            if is_overdue or cluster.coordinator not in live_servers:
                 successor = self._select_successor(cluster)
                 self._submit_entry(ClusterReassigned(cluster_id, successor, cluster.epoch + 1))
 
-    def _submit_entry(self, entry: AbortRequested | ClusterReassigned) -> None:
+    def _submit_entry(self, entry: ClusterReassigned) -> None:
         self._submitted_s[entry.cluster_id] = self._clock.get_time_s()
         self._timer.start()
         self._context.replica.submit(encode_entry(sign_entry(self._context, entry)))

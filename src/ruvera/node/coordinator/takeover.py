@@ -47,8 +47,6 @@ class Polling(RoundStage):
     members so that neither succeeds, and expose them all.
     """
 
-    stall_timeout_s = POLL_TIMEOUT_S
-
     def __init__(
         self,
         cluster_round: Round,
@@ -143,15 +141,11 @@ class Polling(RoundStage):
     def _resume_dealing(self, roster: RecoveredRoster) -> None:
         """Send the roster again. A device answers it with its stored deal."""
         own_index, start = self.round.context.runtime.server_index, roster.start
-        # The first coordinator has used an unknown part of the time that the members have left.
-        timeout_ms = min(start.deal_timeout_ms, int(1000 * DEVICE_TIMEOUT_S))
-        start = replace(start, deal_timeout_ms=timeout_ms, may_retry=False, retry_timeout_ms=0)
-        if not start.is_last:
-            tickets = tuple(
-                replace(item, response_time_ms=min(item.response_time_ms, MAX_RESPONSE_TIME_MS))
-                for item in start.tickets
-            )
-            start = replace(start, tickets=tickets)
+        tickets = tuple(
+            replace(item, response_time_ms=min(item.response_time_ms, MAX_RESPONSE_TIME_MS))
+            for item in start.tickets
+        )
+        start = replace(start, tickets=tickets)
         self.round.restrict_members(start.tickets)
         self.round.enter_stage(CollectingDeals(self.round, own_index, start, roster.deals))
 

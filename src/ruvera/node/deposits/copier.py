@@ -55,7 +55,7 @@ class DepositCopier:
     """
 
     def __init__(self, context: NodeContext, table: DepositTable) -> None:
-        self.is_restored = not context.manifest.trustees
+        self.is_restored = False
         self._context = context
         self._table = table
         self._batch_size = compute_max_batch_size(context.manifest)

@@ -37,9 +37,8 @@ class DepositServices:
 
     def start(self) -> None:
         """Start the timers."""
-        if self._context.manifest.trustees:
-            self.copier.start()
-            self.monitor.start()
+        self.copier.start()
+        self.monitor.start()
 
     def _handle_attestation(self, sender: int, message: UploadAttested) -> None:
         self.recorder.handle_attestation(sender, message)

@@ -10,7 +10,6 @@ from ruvera.election.entries import (
     ClusterOpened,
     ClusterReassigned,
     Entry,
-    ExposureProved,
     Subtotal,
     SubtotalCommitted,
     Verdict,
@@ -197,11 +196,6 @@ class EvidenceStore:
             for message in self._deferred.pop(entry.coordinator, ()):
                 handle_message = partial(self._handle_deferred, entry.coordinator, message)
                 self._context.runtime.call_later(0, handle_message)
-        elif isinstance(entry, ExposureProved):
-            # The draft's first acknowledgement may have lacked the permit.
-            message = StoreEvidence(entry.cluster_id, None, None, should_attest=False)
-            for sender in self._uploads.get(entry.cluster_id, ()):
-                self._context.runtime.call_later(0, partial(self._handle_deferred, sender, message))
 
     def _handle_deferred(self, sender: int, message: StoreEvidence) -> None:
         try:

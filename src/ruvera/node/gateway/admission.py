@@ -7,7 +7,6 @@ from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock, Period
@@ -15,7 +14,6 @@ from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
     Hello,
     Open,
-    PresenceProof,
     RefusalReason,
     Refused,
 )
@@ -23,7 +21,6 @@ from ruvera.protocol.join import (
     is_ballot_of_header,
     verify_gateway_signature,
     verify_header,
-    verify_presence,
     verify_sealed_ballot,
 )
 
@@ -114,16 +111,6 @@ def is_replayed_hello(context: NodeContext, hello: Hello) -> bool:
     except VerificationError:
         return True
     return False
-
-
-def record_presence(context: NodeContext, cast: Cast, proof: PresenceProof) -> None:
-    """Verify `proof` for the tickets of `cast`. A coordinator would refuse their whole roster."""
-    header = cast.hello.join.header
-    try:
-        verify_presence(context.manifest, header, context.runtime.server_index, proof)
-    except VerificationError as error:
-        raise RefusalError(RefusalReason.MALFORMED_FRAME) from error
-    cast.presence = proof
 
 
 def _verify_period_is_known(clock: ElectionClock) -> None:

@@ -26,10 +26,6 @@ from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import ClaimReply, ClaimTickets, ReleaseTickets, TicketsDiscarded
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import (
-    DEVICE_TIMEOUT_S,
-    LAST_ABORT_AGE_S,
-    LOBBY_TIMEOUT_S,
-    PEER_TIMEOUT_S,
     PROBE_DELAY_S,
     ROUND_TIMEOUT_S,
     TICK_INTERVAL_S,
@@ -110,11 +106,7 @@ class AdmittedCasts:
         attempt = self._attempts.pop(cast.join_id)
         self._deadlines.discard_item(attempt)
         self._set_cluster(attempt, None)
-        if self._runtime.get_monotonic_s() - cast.arrived_s < DEVICE_TIMEOUT_S:
-            attempt.tickets.withdraw()
-        else:
-            # A device changes its gateway after a long wait, and must not miss the last roster.
-            self._runtime.call_later(PEER_TIMEOUT_S, attempt.tickets.withdraw)
+        attempt.tickets.withdraw()
 
     def forward_reply(self, cast: Cast, reply: frames.ClusterReply, frame: bytes) -> None:
         """Pass `frame`, which encodes `reply`, to the coordinator of the cluster that it names."""
@@ -171,9 +163,6 @@ class AdmittedCasts:
         elif cluster_id not in state.open_clusters and get_final_index(state, cast.voter_index):
             self._refuse_cast(cast, RefusalReason.CLOSED)
         else:
-            age_s = self._runtime.get_monotonic_s() - cast.started_s
-            if LAST_ABORT_AGE_S <= age_s < LOBBY_TIMEOUT_S:
-                self._placement.companions.report_old_cast(self._placement.get_root_lobby())
             live_time_s = self._live_clock.get_time_s()
             self._schedule_attempt(attempt, attempt.relay.follow_cluster(cluster_id, live_time_s))
             if attempt.relay.is_cut_off(live_time_s):
@@ -195,60 +184,25 @@ class AdmittedCasts:
 
     def _wait_for_seat(self, attempt: _Attempt) -> None:
         cast, session, tickets = attempt.cast, attempt.cast.session, attempt.tickets
-        if session.state is State.TIMEOUT_BARRIER:
-            return
         session.set_state(State.LOBBY)
-        now_s = self._runtime.get_monotonic_s()
-        expiry_s = self._compute_expiry_s(attempt, now_s)
-        state = self._context.state
+        state, is_expired = self._context.state, self._runtime.get_monotonic_s() >= cast.last_seat_s
         if self._deposits.should_wait_for_set(cast) or (
-            now_s >= expiry_s and state.has_deposit(cast.voter_index)
+            is_expired and state.has_deposit(cast.voter_index)
         ):
             session.set_state(State.DEPOSITED)
         elif get_final_index(state, cast.voter_index):
-            # Without the officer no cluster could open, and a deposit needs no other voter.
-            is_lack_of_voters = not state.is_officer_waived and not state.manifest.trustees
-            reason = RefusalReason.TOO_FEW_VOTERS if is_lack_of_voters else RefusalReason.CLOSED
-            self._refuse_cast(cast, reason)
-        elif now_s >= cast.last_seat_s:
+            self._refuse_cast(cast, RefusalReason.CLOSED)
+        elif is_expired:
             session.redirect(ROUND_TIMEOUT_S)  # The device's own deadline comes first.
-        elif now_s >= expiry_s:
-            session.set_state(State.TIMEOUT_BARRIER)
-            self._context.replica.call_after_read_barrier(
-                lambda has_passed: self._handle_timeout_barrier(attempt, has_passed)
-            )
         elif not self._deposits.may_take_seat(cast):
             tickets.withdraw()
-            self._deadlines.schedule_item(attempt, expiry_s)
+            self._deadlines.schedule_item(attempt, cast.last_seat_s)
         elif tickets.is_cut_off():
             # The ticket may have arrived by another route, so it stays while the device moves.
             tickets.reset()
             session.redirect(server_index=self._placement.get_root_lobby())
         else:
-            self._deadlines.schedule_item(attempt, min(tickets.send_if_due(), expiry_s))
-
-    def _compute_expiry_s(self, attempt: _Attempt, time_s: float) -> float:
-        """Return the end of the wait for a seat. One after `time_s` may still be postponed."""
-        cast = attempt.cast
-        is_delayed = (
-            time_s >= cast.started_s + LOBBY_TIMEOUT_S
-            and self._availability.is_delayed_by_outage(cast)
-        )
-        return cast.compute_expiry_s(is_delayed, attempt.tickets.joined_s)
-
-    def _handle_timeout_barrier(self, attempt: _Attempt, has_passed: bool) -> None:
-        cast = attempt.cast
-        if cast.session.state is not State.TIMEOUT_BARRIER:
-            return
-        state, voter = self._context.state, cast.voter_index
-        is_reserved = state.get_reserving_cluster(voter) is not None or state.has_deposit(voter)
-        if not has_passed:
-            cast.session.redirect()
-        elif is_reserved or self._availability.is_delayed_by_outage(cast):
-            cast.session.set_state(State.LOBBY)
-            self._advance_attempt(attempt)
-        else:
-            self._refuse_cast(cast, RefusalReason.TOO_FEW_VOTERS)
+            self._deadlines.schedule_item(attempt, min(tickets.send_if_due(), cast.last_seat_s))
 
     def _refuse_cast(self, cast: Cast, reason: RefusalReason) -> None:
         cast.session.finish(build_refusal(self._context, reason, cast.voter_index))
@@ -283,7 +237,7 @@ class AdmittedCasts:
             if (attempt := self._attempts.get(join_id)) is None
             or (attempt.cluster_id or attempt.relay.cluster_id) is not None
             or not self._deposits.may_take_seat(attempt.cast)
-            or roster_due_s >= self._compute_expiry_s(attempt, roster_due_s)
+            or roster_due_s >= attempt.cast.last_seat_s
             or not attempt.lock.acquire(sender, message.nonce)
         )
         self._runtime.send(sender, ClaimReply(message.nonce, refused_join_ids))

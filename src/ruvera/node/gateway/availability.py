@@ -5,13 +5,10 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
-from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
-    MAX_HOLD_AGE_S,
     PEER_TIMEOUT_S,
-    QUIET_PERIOD_S,
 )
 from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
@@ -30,22 +27,18 @@ class Availability:
     The gateway sets `is_busy` while load may delay the replies from other regions.
     """
 
-    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self.is_busy = False
         self._context = context
-        self._clock = clock
-        self._has_been_live = False
         self._last_live_s = context.runtime.get_monotonic_s() - OUTAGE_TOLERANCE_S
-        self._last_outage_s = self._watch_until_s = -inf
+        self._watch_until_s = -inf
         self._arrival_times_s = deque([-inf] * BUSY_ARRIVAL_COUNT, BUSY_ARRIVAL_COUNT)
 
     def get_outage_s(self) -> float:
         """Return the time since the ledger was last seen live. Call it at least each second."""
         now_s = self._context.runtime.get_monotonic_s()
         if self._context.replica.is_live:
-            self._last_live_s, self._has_been_live = now_s, True
-        if self._has_been_live and not self._context.is_voting_live:
-            self._last_outage_s = now_s
+            self._last_live_s = now_s
         return now_s - self._last_live_s
 
     def is_available(self) -> bool:
@@ -73,18 +66,6 @@ class Availability:
     def record_progress(self) -> None:
         """Record a Hello or a roster, after which an isolation must be noticed early."""
         self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S
-
-    def is_delayed_by_outage(self, cast: Cast) -> bool:
-        """Return whether an outage, or the hold after it, lasts past MAX_HOLD_AGE_S of `cast`.
-
-        Otherwise the lobby would have seated `cast` with nine others, so voters are too few.
-        """
-        overdue_s = cast.started_s + MAX_HOLD_AGE_S - QUIET_PERIOD_S
-        if self._last_outage_s > overdue_s:
-            return True
-        offset_s = self._clock.get_time_s() - self._context.runtime.get_monotonic_s()
-        outages = self._clock.list_outages()
-        return bool(outages) and outages[-1].ended_at_s > overdue_s + offset_s
 
     def should_hold_arrival(self, cast: Cast) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""

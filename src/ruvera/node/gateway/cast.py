@@ -2,8 +2,8 @@
 
 from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.node.gateway.session import Session
-from ruvera.node.timing import ARRIVAL_SPREAD_S, LAST_SEAT_WAIT_S, LOBBY_TIMEOUT_S, PEER_TIMEOUT_S
-from ruvera.protocol.frames import Hello, PresenceProof
+from ruvera.node.timing import LAST_SEAT_WAIT_S
+from ruvera.protocol.frames import Hello
 
 
 class Cast:
@@ -14,7 +14,6 @@ class Cast:
         "dealt_cluster_id",
         "hello",
         "join_id",
-        "presence",
         "session",
         "started_s",
         "voter_index",
@@ -25,7 +24,6 @@ class Cast:
         self.hello = hello
         self.join_id = join_id
         self.voter_index = hello.join.header.voter_index
-        self.presence: PresenceProof | None = None  # verified
         self.dealt_cluster_id: bytes | None = None
         self.arrived_s = now_s
         self.started_s = now_s - min(hello.earlier_wait_ms / 1000, LAST_SEAT_WAIT_S)
@@ -39,12 +37,3 @@ class Cast:
         """Return whether the device first dealt in `cluster_id` too recently for any recovery."""
         is_new = self.hello.cluster_id is None and now_s - self.arrived_s < MAX_CONTACT_GAP_S
         return is_new and self.dealt_cluster_id == cluster_id
-
-    def compute_expiry_s(self, is_delayed_by_outage: bool, waiting_since_s: float) -> float:
-        """Return when the wait for a seat ends. The servers need some time to record an outage."""
-        # No lobby seats a cast in its last PEER_TIMEOUT_S, and a refusal states the reason.
-        wait_s = min(ARRIVAL_SPREAD_S, self.last_seat_s - PEER_TIMEOUT_S - waiting_since_s)
-        refusal_s = max(
-            self.started_s + LOBBY_TIMEOUT_S, waiting_since_s + max(wait_s, PEER_TIMEOUT_S)
-        )
-        return self.last_seat_s if is_delayed_by_outage else min(refusal_s, self.last_seat_s)

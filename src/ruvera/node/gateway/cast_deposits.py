@@ -56,7 +56,7 @@ class _Deposit:
 
 
 class CastDeposits:
-    """Has the admitted casts and those that wait for a set, and none without trustees.
+    """Has the admitted casts and those that wait for a set.
 
     `on_change` gets a cast whose `may_take_seat` or `should_wait_for_set` may have changed.
     """
@@ -93,8 +93,6 @@ class CastDeposits:
 
     def add_cast(self, cast: Cast) -> None:
         """Prove the voter's deposit to `cast`, or request one when it is due."""
-        if not self._context.manifest.trustees:
-            return
         deposit = _Deposit(cast, cast.hello.deposit_kind is DepositKind.EXCLUSIVE)
         self._deposits.setdefault(cast.voter_index, {})[cast.join_id] = deposit
         self._send_proof(deposit)
@@ -120,8 +118,6 @@ class CastDeposits:
 
     def may_take_seat(self, cast: Cast) -> bool:
         """Return whether a peer cluster could count `cast`."""
-        if not self._context.manifest.trustees:
-            return True
         deposit = self._get_deposit(cast)
         return not (
             (deposit is not None and deposit.is_exclusive)

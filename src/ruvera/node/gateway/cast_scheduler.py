@@ -141,7 +141,7 @@ class CastScheduler:
 
     def _may_be_replay(self, cast: Cast) -> bool:
         """Return whether the voter has another cast here, or has already missed a cluster."""
-        has_absence = self._context.state.get_absence_count(cast.voter_index) > 0
+        has_absence = self._context.state.deposits.has_failed_reservation(cast.voter_index)
         return has_absence or cast.voter_index in self._sessions.casts_by_voter
 
     def _count_other_joins(self, cast: Cast) -> int:
@@ -203,13 +203,10 @@ class CastScheduler:
         self._schedule_admissions()
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
-        expiry_s = cast.compute_expiry_s(
-            self._availability.is_delayed_by_outage(cast), cast.arrived_s
-        )
         # `handle_cast` has not looked for a receipt if this server was not ready then.
         if receipt := build_receipt(self._context, cast.voter_index):
             send_outcome(self._context, cast.session, frames.Counted(receipt))
-        elif now_s >= expiry_s and not self._has_seat(cast):
+        elif now_s >= cast.last_seat_s and not self._has_seat(cast):
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:
             self._admit_cast(cast)

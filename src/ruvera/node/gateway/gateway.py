@@ -58,7 +58,7 @@ class Gateway:
         self._runtime = runtime = context.runtime
         self._placement = placement
         self._clock = clock
-        self._availability = Availability(context, clock)
+        self._availability = Availability(context)
         self._outbox = DissolveOutbox(context)
         self._idle = IdleSessions(context, clock, recorder)
         self._queue = AdmissionQueue()
@@ -159,10 +159,6 @@ class Gateway:
                 self._admitted.advance_casts([cast])
             elif isinstance(frame, frames.Deposit):
                 self.deposits.handle_deposit(cast, frame)
-            elif isinstance(frame, frames.PresenceProof):
-                with admission.end_on_refusal(self._context, session, cast.voter_index):
-                    admission.record_presence(self._context, cast, frame)
-                    self._admitted.advance_casts([cast])
             elif isinstance(frame, frames.Dissolve) and self._scheduler.should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:

@@ -14,7 +14,6 @@ class State(IntEnum):
     HELLO_BARRIER = auto()  # a read barrier, since no key verifies its join
     QUEUED = auto()  # the gateway's capacity, or the end of an outage
     LOBBY = auto()  # a seat
-    TIMEOUT_BARRIER = auto()  # a read barrier, since it is too late for a seat
     CLUSTER = auto()  # the end of the cluster that seats or reserves the voter
     EXCLUDING = auto()  # the evidence of a cluster that has ended without the voter
     EXCLUDED = auto()  # the Hello of the next attempt
@@ -39,8 +38,7 @@ TRANSITIONS: dict[State, set[State]] = {
     State.IDLE: _AFTER_HELLO,
     State.HELLO_BARRIER: _AFTER_HELLO - {State.HELLO_BARRIER},
     State.QUEUED: {State.LOBBY, State.CLUSTER, State.DEPOSITED, State.OUTCOME_BARRIER},
-    State.LOBBY: {State.CLUSTER, State.TIMEOUT_BARRIER, State.DEPOSITED, State.OUTCOME_BARRIER},
-    State.TIMEOUT_BARRIER: {State.LOBBY, State.CLUSTER, State.OUTCOME_BARRIER},
+    State.LOBBY: {State.CLUSTER, State.DEPOSITED, State.OUTCOME_BARRIER},
     # A reserved voter whose device has no roster returns to the lobby if the cluster fails.
     State.CLUSTER: {State.LOBBY, State.EXCLUDING, State.OUTCOME_BARRIER},
     State.EXCLUDING: {State.EXCLUDED, State.OUTCOME_BARRIER},
@@ -63,7 +61,7 @@ PENDING = frozenset(
     }
 )
 # These count toward the concurrency limit.
-ADMITTED = frozenset({State.LOBBY, State.TIMEOUT_BARRIER, State.CLUSTER, State.EXCLUDING})
+ADMITTED = frozenset({State.LOBBY, State.CLUSTER, State.EXCLUDING})
 # These have an authenticated join.
 CASTING = ADMITTED | {State.QUEUED, State.DEPOSITED}
 

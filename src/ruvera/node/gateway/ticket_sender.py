@@ -2,14 +2,11 @@
 
 from math import inf
 
-from ruvera.election.exposure import compute_exposure_weight
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_REFRESH_INTERVAL_S
-from ruvera.protocol.frames import PresenceRequest
-from ruvera.serialization import encode
 
 
 class TicketSender:
@@ -22,7 +19,6 @@ class TicketSender:
         self._cast = cast
         self._lobby: int | None = None
         self._live_count = 0
-        self._challenge: bytes | None = None
         self._sent_s = -inf
         self._probe_due_s = inf
         self._was_routed = self._was_sent_to_root = self._is_silent = False
@@ -33,8 +29,6 @@ class TicketSender:
         Return the time of the next call, unless the device or the live servers change first.
         """
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
-        if not self._request_presence():
-            return inf
         if now_s >= self._probe_due_s:
             self._probe_due_s = inf
             if self._lobby is not None:
@@ -74,17 +68,6 @@ class TicketSender:
             self._context.runtime.broadcast(lobbies, message)
             self.reset()
 
-    def _request_presence(self) -> bool:
-        """Request the proof that the voter's ticket needs, and return whether none is missing."""
-        cast = self._cast
-        challenge = self._context.state.failed_reservations.get_challenge(cast.voter_index)
-        if challenge is not None and challenge != self._challenge:
-            self._challenge = challenge
-            cast.session.send_frame(encode(PresenceRequest(challenge)))
-        return challenge is None or (
-            cast.presence is not None and cast.presence.challenge == challenge
-        )
-
     def _may_be_lost(self, now_s: float) -> bool:
         """Return whether a failed root or coordinator may have had the ticket.
 
@@ -97,7 +80,7 @@ class TicketSender:
         )
 
     def _has_root_moved(self) -> bool:
-        """Return whether the ticket depends on a handover, which a malicious root omits."""
+        """Return whether the ticket is at a former root, which may not forward it."""
         return (
             self._was_sent_to_root
             and self._lobby != self._placement.get_root_lobby()
@@ -113,8 +96,6 @@ class TicketSender:
             self._lobby = self._placement.get_root_lobby()
             if is_changed and previous_lobby is not None and previous_lobby != self._lobby:
                 runtime.send(previous_lobby, WithdrawTicket(cast.voter_index, cast.join_id))
-            weight = compute_exposure_weight(cast.hello.join.header.exposure_count)
-            self._placement.request_companions(weight)
         else:
             self._lobby = self._placement.select_lobby()
         if self._sent_s == -inf:
@@ -133,7 +114,6 @@ class TicketSender:
             int((now_s - self.joined_s) * 1000),
             int((self.joined_s - cast.started_s) * 1000),
             self._is_silent,
-            presence=cast.presence,
             sent_at_s=runtime.get_wall_time_s(),
             needs_claim=not is_only_copy,
         )

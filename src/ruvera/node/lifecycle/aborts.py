@@ -10,15 +10,10 @@ from ruvera.node.live_clock import LiveClock
 
 # Enough to finish a cluster, and then to depose a leader that ignores its subtotal.
 MIN_ABORT_AGE_S = timing.ROUND_TIMEOUT_S / 3
-# After the grace, a cluster of this age is aborted even if no server requests it.
-CLOSING_ABORT_AGE_S = timing.ROUND_TIMEOUT_S
 
 
 class AbortConsent:
-    """Endorses a requested abort only once the cluster has had the time to commit.
-
-    With trustees, the exposed members can deposit, so an abort needs no request.
-    """
+    """Endorses an abort once the cluster has had the time to commit. Its members can deposit."""
 
     def __init__(self, context: NodeContext, exchange: StatementExchange) -> None:
         self._context = context
@@ -35,16 +30,6 @@ class AbortConsent:
             if len(start_times_s) <= context.manifest.fault_limit:
                 start_times_s.setdefault(context.replica.leader_index, now_s)
             age_s = now_s - max(start_times_s.values())
-            if request := state.abort_requests.get(cluster_id):
-                voters = (request.absent_voters, request.reported_voters)
-                yield StatementDraft(
-                    ClusterAborted(cluster_id, None, *voters), age_s >= MIN_ABORT_AGE_S
-                )
-            elif context.manifest.trustees:
-                # Nearly every cluster ends sooner, and so costs no digest.
-                if now_s - min(start_times_s.values()) >= MIN_ABORT_AGE_S / 2:
-                    entry = ClusterAborted(cluster_id, None, (), ())
-                    yield StatementDraft(entry, age_s >= MIN_ABORT_AGE_S)
-            elif state.grace_ended_index is not None:
-                entry = ClusterAborted(cluster_id, None, (), ())
-                yield StatementDraft(entry, age_s >= CLOSING_ABORT_AGE_S)
+            # Nearly every cluster ends sooner, and so costs no digest.
+            if now_s - min(start_times_s.values()) >= MIN_ABORT_AGE_S / 2:
+                yield StatementDraft(ClusterAborted(cluster_id), age_s >= MIN_ABORT_AGE_S)

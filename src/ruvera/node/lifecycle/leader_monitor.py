@@ -1,6 +1,6 @@
 """Deposes a leader that commits what it is sent, and yet keeps the election from progressing."""
 
-from collections import ChainMap, Counter, defaultdict
+from collections import Counter, defaultdict
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Rejection, Verdict
 from ruvera.ledger.state import Phase
@@ -8,13 +8,14 @@ from ruvera.ledger.ticks import TimeRange, sum_durations_s
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lifecycle.takeovers import TakeoverLog
 from ruvera.node.lifecycle.ticker import MAX_TICK_DELAY_S
 from ruvera.runtime import call_periodically
 
 INTERVAL_S = timing.ROUND_TIMEOUT_S / 3
-# One stalled cluster with an honest coordinator spans fewer intervals, if companions wait for it.
+# One stalled cluster with an honest coordinator spans fewer intervals.
 MAX_FAILED_INTERVAL_COUNT = round(timing.ROUND_TIMEOUT_S / INTERVAL_S) + 2
+# By then, the servers have aborted a cluster under any honest leader.
+MAX_CLUSTER_AGE_S = timing.CAST_DEADLINE_S / 2
 # The sum of a leader's pauses after its first, which is usually the outage before its election.
 MAX_PAUSE_S = INTERVAL_S / 3
 
@@ -41,9 +42,6 @@ class LeaderMonitor:
         # By leader: the Unix time at which its first pause was seen, and the pauses since then.
         self._first_pause_times_s: dict[int | None, float] = {}
         self._pause_durations_s = defaultdict[int | None, float](float)
-        self._takeovers = TakeoverLog(context)
-        # The coordinator of each cluster that opened in this interval, and in the previous one.
-        self._first_coordinators = ChainMap[bytes, int]({}, {})
         context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
@@ -52,34 +50,25 @@ class LeaderMonitor:
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         """Count each opening that an adoption has preempted. A voter can invent only the latter."""
+        if not isinstance(entry, ClusterOpened | ClusterReassigned):
+            return
         if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
             if self._context.state.open_clusters[entry.cluster_id].opening is None:
                 self._adoptions[entry.cluster_id] = self._interval_index
-        elif isinstance(entry, ClusterOpened) and verdict.is_accepted:
-            self._first_coordinators[entry.cluster_id] = entry.coordinator
-        elif isinstance(entry, ClusterOpened) and verdict.rejection == Rejection.DUPLICATE:
-            if entry.cluster_id in self._adoptions:
-                self._preempted_clusters.add(entry.cluster_id)
-                coordinators = self._preempted_coordinators[self._context.state.leader]
-                coordinators[entry.cluster_id] = entry.coordinator
-                self._takeovers.record_takeover(entry)
-            elif (
-                self._first_coordinators.get(entry.cluster_id, entry.coordinator)
-                != entry.coordinator
-            ):
-                self._takeovers.record_takeover(entry)
+        elif verdict.rejection == Rejection.DUPLICATE and entry.cluster_id in self._adoptions:
+            self._preempted_clusters.add(entry.cluster_id)
+            coordinators = self._preempted_coordinators[self._context.state.leader]
+            coordinators[entry.cluster_id] = entry.coordinator
 
     def _handle_tick(self) -> None:
         replica = self._context.replica
         interval_index = int(self._clock.get_time_s() // INTERVAL_S)
         if interval_index != self._interval_index:
             self._interval_index = interval_index
-            self._first_coordinators = ChainMap({}, self._first_coordinators.maps[0])
             for reason in (
                 self._check_closing(),
                 self._check_pauses(),
                 self._check_clusters(),
-                self._takeovers.check_leader(),
             ):
                 if reason is not None and replica.is_ready:
                     replica.suspect_leader(reason)
@@ -160,7 +149,7 @@ class LeaderMonitor:
         self._subtotal_count, self._abort_count = len(state.subtotal_indexes), state.abort_count
         # No success excuses a cluster that an honest leader would have aborted.
         oldest_age_s = INTERVAL_S * (index - min(self._open_clusters.values(), default=index))
-        if failure_count <= success_count and oldest_age_s < timing.CLUSTER_TIMEOUT_S:
+        if failure_count <= success_count and oldest_age_s < MAX_CLUSTER_AGE_S:
             if success_count:
                 self._failed_interval_counts.clear()
                 self._preempted_coordinators.clear()

@@ -1,108 +1,102 @@
-"""The lobby: it receives tickets, and applies the rule to them or hands them to the root."""
+"""The lobby groups tickets into rosters. It holds nobody back, since anyone can deposit instead.
 
-from collections.abc import Callable
-from contextlib import suppress
+A lobby seats a full roster at once, and MIN_ROSTER_SIZE or more after ROSTER_WAIT_S. It forwards
+the tickets that it cannot seat soon to the root, which also requests the exclusive deposits.
+Gateways repeat their tickets, so no state needs to survive a lobby.
+"""
+
+from dataclasses import dataclass
 from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.limits import MIN_SET_SIZE, SPARE_MEMBER_COUNT, compute_confirmation_quorum
 from ruvera.errors import VerificationError
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.coordinator.roster_cache import RosterCache
-from ruvera.node.lifecycle.clock import ElectionClock, Period
-from ruvera.node.lobby.cluster_watch import ClusterWatch
-from ruvera.node.lobby.fault_watch import FaultWatch
-from ruvera.node.lobby.incident_check import IncidentCheck
-from ruvera.node.lobby.lapse_watch import LapseWatch
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lobby.exclusive_requests import ExclusiveRequests
 from ruvera.node.lobby.messages import (
     CancelRoster,
-    HandOverLapses,
     LobbyWaitReason,
+    StartCluster,
     SubmitTickets,
     Ticket,
     TicketsDiscarded,
+    WithdrawTicket,
 )
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.roster_builder import RosterBuilder
-from ruvera.node.lobby.roster_sender import RosterSender
-from ruvera.node.lobby.rule import SLOW_HOLD_FACTOR
-from ruvera.node.lobby.rule_driver import RuleDriver
-from ruvera.node.lobby.seating import (
-    WaitingVoter,
-    list_slow_voters,
-)
-from ruvera.node.lobby.tickets import TicketPool
-from ruvera.node.lobby.wait_record import WaitRecord
-from ruvera.protocol.sizes import compute_max_join_bytes
+from ruvera.node.lobby.tickets import is_slow_ticket, verify_ticket
 from ruvera.runtime import call_periodically
 
-# These include the largest reserve. Gateways repeat any others.
-MAX_HANDOVER_COUNT = 1500
-# Fits into a peer frame.
-MAX_HANDOVER_BYTES = 6 * 2**20
-# No honest root's hold is longer.
-MAX_HOLD_S = SLOW_HOLD_FACTOR * timing.LOBBY_TIMEOUT_S
+# The smallest roster that survives two dropouts.
+MIN_ROSTER_SIZE = MIN_SET_SIZE + SPARE_MEMBER_COUNT
+ROSTER_WAIT_S = 1.0
+# A message of this many tickets fits into a peer frame, whatever the ballot.
+MAX_BATCH_SIZE = 50
+MAX_TICKET_COUNT = 10_000
+# In heavy traffic, a slow device waits this long for a roster of slow devices.
+SLOW_ROSTER_WAIT_S = timing.DEVICE_TIMEOUT_S / 2
+# The roster of an older cast could reach its gateway after the cast's last seat.
+MAX_SEATED_CAST_AGE_S = timing.LAST_SEAT_WAIT_S - timing.DEVICE_TIMEOUT_S
+
+
+@dataclass(slots=True)
+class _WaitingTicket:
+    """Times are monotonic. `joined_s` rests on the gateway's statement."""
+
+    ticket: Ticket
+    joined_s: float
+    arrived_s: float
+    expires_s: float
+    needs_claim: bool = False
+
+
+class _Seat(NamedTuple):
+    """A ticket in a roster whose ClusterOpened is not committed."""
+
+    item: _WaitingTicket
+    coordinator: int
+    nonce: bytes
+    expires_s: float
 
 
 class Lobby:
-    """Forms rosters of the tickets on this server, or hands the tickets to the root lobby."""
+    """Keeps the latest ticket of each voter. A voter whom a replay displaces still deposits."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        placement: Placement,
-        roster_cache: RosterCache,
-        clock: ElectionClock,
-        is_overloaded: Callable[[], bool],
-    ) -> None:
+    def __init__(self, context: NodeContext, placement: Placement, clock: ElectionClock) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
-        self._roster_cache = roster_cache
         self._clock = clock
-        self._pool = TicketPool(context, self._is_root)
-        self._faults = FaultWatch(context, placement, self._record_fault)
-        self._clusters = ClusterWatch(context, self._faults, self._record_fault)
-        self._lapses = LapseWatch(context, self._pool, self._clusters)
-        self._waits = WaitRecord(context, placement)
-        self._sender = RosterSender(context, placement, self._faults, self._clusters)
-        self._incidents = IncidentCheck(context, roster_cache)
-        self._rosters = RosterBuilder(
-            context, placement, clock, self._pool, self._clusters, self._sender, self._incidents
-        )
-        self._driver = RuleDriver(
-            context,
-            clock,
-            self._pool,
-            self._faults,
-            self._clusters,
-            self._lapses,
-            self._waits,
-            self._rosters,
-            placement.traffic,
-            is_overloaded,
-        )
-        self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
-        # The number of tickets at which a roster may be possible before the next tick.
-        self._trigger_count = 0
-        self._was_root = False
+        self._requests = ExclusiveRequests(context, clock)
+        # Both by voter index, in order of arrival.
+        self._waiting: dict[int, _WaitingTicket] = {}
+        self._seats: dict[int, _Seat] = {}
+        self._live_servers: tuple[int, ...] = ()
+        # Until this time, a waiting join may be in the roster of a failed server too.
+        self._claim_until_s = -inf
         # From the first ticket that is discarded as stale, until the gateways are told.
         self._has_backlog = False
-        self._last_non_root_s = -inf
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
-        context.runtime.subscribe(HandOverLapses, self._handle_lapses)
+        context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.runtime.subscribe(CancelRoster, self._handle_cancellation)
+        context.machine.subscribe(self._handle_opening, ClusterOpened)
 
     @property
     def voter_count(self) -> int:
         """The number of voters who wait in this lobby."""
-        return len(self._pool.voters)
+        return len(self._waiting)
 
     @property
     def wait_reason(self) -> LobbyWaitReason | None:
         """Why those voters wait, or None if there are none."""
-        return self._wait_reason if self._pool.voters else None
+        if not self._waiting:
+            return None
+        is_live = self._context.is_voting_live
+        return LobbyWaitReason.TOO_FEW_VOTERS if is_live else LobbyWaitReason.LEDGER_DOWN
 
     def start(self) -> None:
         """Start the timer."""
@@ -111,16 +105,14 @@ class Lobby:
     def _is_root(self) -> bool:
         return self._placement.get_root_lobby() == self._runtime.server_index
 
-    def _is_recent_root(self, server: int) -> bool:
-        """A root can form or delay any roster in its own turn, so its statements are accepted."""
-        return server in (self._placement.get_previous_root(), self._placement.get_root_lobby())
+    def _is_open(self) -> bool:
+        return self._context.is_voting_live and not self._clock.has_grace_expired()
 
-    def _handle_lapses(self, sender: int, message: HandOverLapses) -> None:
-        if self._is_recent_root(sender):
-            self._lapses.apply_handover(self._runtime.get_monotonic_s(), message)
-
-    def _record_departures(self, now_s: float) -> None:
-        self._lapses.record_departures(now_s, self._rosters.get_late_member_timeout_s())
+    def _is_slow(self, ticket: Ticket) -> bool:
+        # `is_surging` costs more than the comparison, and only raises its limit.
+        return is_slow_ticket(ticket, False) and is_slow_ticket(
+            ticket, self._placement.is_surging()
+        )
 
     def _handle_tickets(self, sender: int, message: SubmitTickets) -> None:
         if self._has_backlog or self._context.liveness.detect_backlog():
@@ -128,156 +120,156 @@ class Lobby:
             return
         now_s = self._runtime.get_monotonic_s()
         ticket_error: VerificationError | None = None
-        # Any server can put a replay into a gateway's lobby, whose handover must not vouch for it.
-        source = None if message.lobby_waits_ms else sender
-        for ticket in message.tickets[:MAX_HANDOVER_COUNT]:
-            if (seat := self._clusters.find_seat(ticket.voter_index)) is None:
-                try:
-                    self._add_ticket(source, ticket, now_s)
-                except VerificationError as error:
-                    ticket_error = error  # This ledger may only lack the voter's amendment.
-            elif source == ticket.gateway != seat.voter.ticket.gateway:
-                seat.later_ticket = ticket
-        if message.lobby_waits_ms and self._is_recent_root(sender):
-            for ticket, wait_ms in zip(message.tickets, message.lobby_waits_ms, strict=False):
-                self._pool.backdate_arrival(ticket.voter_index, now_s - wait_ms / 1000)
-            self._driver.update_close_times(now_s)
-            self._driver.rule.raise_hold(now_s, now_s + min(message.hold_ms / 1000, MAX_HOLD_S))
-        if self.voter_count >= self._trigger_count and self._faults.check_ledger(now_s):
-            self._pool.remove_stale_tickets(now_s)
+        for ticket in message.tickets[:MAX_BATCH_SIZE]:
+            try:
+                self._add_ticket(sender, ticket, now_s)
+            except VerificationError as error:
+                ticket_error = error  # This ledger may only lack the voter's amendment.
+        # Tickets that cannot be seated must not make each new one scan them all.
+        size = self._placement.get_roster_size()
+        if size <= len(self._waiting) < 4 * size and self._is_open():
             self._seat_voters(now_s)
         if ticket_error is not None:
             raise ticket_error
 
-    def _add_ticket(self, sender: int | None, ticket: Ticket, now_s: float) -> None:
-        self._pool.add_ticket(sender, ticket, now_s)
+    def _add_ticket(self, sender: int, ticket: Ticket, now_s: float) -> None:
+        voter = ticket.voter_index
+        if voter in self._seats or self._requests.is_requested(voter):
+            return
+        item, joined_s = self._waiting.get(voter), now_s - ticket.waited_ms / 1000
+        if item and (item.ticket.join, item.ticket.gateway) == (ticket.join, ticket.gateway):
+            if sender == ticket.gateway:  # A forwarded copy may be older.
+                item.ticket = replace(item.ticket, is_silent=ticket.is_silent)
+                item.expires_s = now_s + timing.TICKET_LIFETIME_S
+        elif joined_s > item.joined_s if item else len(self._waiting) < MAX_TICKET_COUNT:
+            if sender != self._runtime.server_index:
+                verify_ticket(self._context, ticket)
+            self._waiting.pop(voter, None)
+            if self._list_unavailable_voters([voter]):
+                return
+            may_request = self._is_root() and self._is_open()
+            if may_request and self._requests.request_if_needed(ticket, self._is_slow(ticket)):
+                return
+            item = _WaitingTicket(ticket, joined_s, now_s, now_s + timing.TICKET_LIFETIME_S)
+            self._waiting[voter] = item
+        else:
+            return
         # A wrong clock only costs a claim.
         delay_s = abs(self._runtime.get_wall_time_s() - ticket.sent_at_s)
-        voter = self._pool.voters.get(ticket.voter_index)
-        if voter and (ticket.needs_claim or delay_s >= timing.PEER_TIMEOUT_S):
-            voter.needs_claim_until_s = now_s + timing.TICKET_LIFETIME_S
+        item.needs_claim |= ticket.needs_claim or delay_s >= timing.PEER_TIMEOUT_S
+
+    def _list_unavailable_voters(self, voters: list[int]) -> list[int]:
+        return self._context.state.list_unavailable_voters(voters)
+
+    def _handle_withdrawal(self, sender: int, message: WithdrawTicket) -> None:
+        item = self._waiting.get(message.voter_index)
+        if item and (item.ticket.join_id, item.ticket.gateway) == (message.join_id, sender):
+            del self._waiting[message.voter_index]
 
     def _handle_cancellation(self, sender: int, message: CancelRoster) -> None:
-        now_s = self._runtime.get_monotonic_s()
-        for seat in self._clusters.remove_roster(sender, message.nonce):
-            # The refused voters may be failing over.
-            self._driver.rule.raise_hold(now_s, now_s + timing.ARRIVAL_SPREAD_S)
-            ticket = seat.voter.ticket
-            if ticket.voter_index in message.refused_voters:
-                self._sender.record_refused_claim(ticket.join_id)
-                self._lapses.record_lapse(now_s, ticket.voter_index)
-            else:
-                self._pool.voters.setdefault(ticket.voter_index, seat.voter)
-            if seat.later_ticket is not None:
-                with suppress(VerificationError):
-                    self._add_ticket(seat.later_ticket.gateway, seat.later_ticket, now_s)
+        for voter, seat in list(self._seats.items()):
+            if (seat.coordinator, seat.nonce) == (sender, message.nonce):
+                del self._seats[voter]
+                if voter not in message.refused_voters:
+                    self._waiting[voter] = seat.item
+
+    def _handle_opening(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+        if isinstance(entry, ClusterOpened) and (self._seats or self._waiting):
+            for voter in entry.voter_indexes:
+                self._seats.pop(voter, None)
+            # A ticket that outlasted a reservation would be stale, since its device joins anew.
+            self._remove_stale_tickets(self._runtime.get_monotonic_s())
 
     def _handle_tick(self) -> None:
         now_s = self._runtime.get_monotonic_s()
         if self._context.liveness.detect_backlog():
-            self._has_backlog |= bool(self._pool.voters)
-            self._pool.voters.clear()
+            self._has_backlog |= bool(self._waiting)
+            self._waiting.clear()
         elif self._has_backlog:
             self._has_backlog = False
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
-        self._pool.remove_stale_tickets(now_s)
-        self._clusters.check_timers(now_s)
-        is_abort_useful = self._was_root and self._driver.is_abort_useful(
-            now_s, self._roster_cache, self._placement.companions.has_old_cast(now_s)
-        )
-        self._placement.companions.announce_if_due(
-            now_s, is_abort_useful, self._driver.rule.grace_ends_at_s - now_s
-        )
-        if self._pool.expire_penalties(now_s):
-            self._record_fault()  # The other members of the failed cluster are about to follow.
-        if not self._faults.check_ledger(now_s):
-            self._wait_reason = LobbyWaitReason.LEDGER_DOWN
+        self._remove_lost_seats(now_s)
+        self._requests.check_timers()
+        if not self._waiting:
             return
-        self._lapses.check_timers(now_s, self._was_root)
-        if self._pool.voters:
+        self._remove_stale_tickets(now_s)
+        if self._is_open():
             self._seat_voters(now_s)
-        if self._was_root:
-            self._record_departures(now_s)
             if not self._is_root():
-                self._lapses.send_handover(now_s, self._placement.get_root_lobby())
-        self._was_root = self._is_root()
-        if self._was_root:
-            self._waits.announce_if_due(self._pool.voters.values(), now_s)
-        else:
-            self._last_non_root_s = now_s
-            self._hand_over_voters(self._list_due_voters(now_s), now_s)
+                self._forward_tickets(now_s)
 
-    def _record_fault(self) -> None:
-        if self._clock.period is not Period.BEFORE_OPENING:
-            self._driver.record_fault(self._runtime.get_monotonic_s())
+    def _remove_stale_tickets(self, now_s: float) -> None:
+        stale_voters = self._list_unavailable_voters(list(self._waiting))
+        stale_voters += (voter for voter, item in self._waiting.items() if item.expires_s <= now_s)
+        for voter in stale_voters:
+            self._waiting.pop(voter, None)
+
+    def _remove_lost_seats(self, now_s: float) -> None:
+        live_servers = self._context.replica.live_servers
+        has_loss = live_servers != self._live_servers and any(
+            server not in live_servers for server in self._live_servers
+        )
+        self._live_servers = live_servers
+        for voter, seat in list(self._seats.items()):
+            if seat.expires_s <= now_s or seat.coordinator not in live_servers:
+                del self._seats[voter]
+                has_loss = True
+            elif seat.expires_s - now_s <= timing.ROSTER_TIMEOUT_S - timing.PROBE_DELAY_S:
+                self._context.liveness.probe_server(seat.coordinator)
+        if has_loss:
+            self._claim_until_s = now_s + timing.TICKET_LIFETIME_S
 
     def _seat_voters(self, now_s: float) -> None:
-        self._wait_reason = LobbyWaitReason.TOO_FEW_VOTERS
-        if self._clock.has_grace_expired():
-            return
-        self._driver.update_close_times(now_s)
-        size, reserve_count = self._placement.get_roster_size(), 0
-        if self._is_root():
-            reserve_count = self._apply_rule(now_s, size)
-        elif self._was_root:
-            self._hand_over_voters(list(self._pool.voters.values()), now_s)
-        elif self._placement.traffic.is_heavy():
-            self._rosters.seat_oldest(now_s, size, reserve_count=0)
-        else:
-            # The root may have no reserve for this lobby's remainder. These voters may also be
-            # that reserve, from a root that began the next turn a moment sooner.
-            reserve_count = self._driver.seat_surplus(now_s, size)
-        self._trigger_count = size + reserve_count
-        if self.voter_count >= 2 * self._trigger_count:
-            # Most of these voters cannot be seated, and each new ticket would scan them all.
-            self._trigger_count += self.voter_count
+        """In heavy traffic, slow devices share rosters, unless they have waited too long."""
+        size, is_heavy = self._placement.get_roster_size(), self._placement.traffic.is_heavy()
+        queues: tuple[list[_WaitingTicket], list[_WaitingTicket]] = [], []
+        for item in self._waiting.values():
+            ticket, waited_s = item.ticket, now_s - item.joined_s
+            # A device whose cast times out during the round would stall its cluster.
+            has_time = waited_s + ticket.earlier_wait_ms / 1000 < MAX_SEATED_CAST_AGE_S
+            if has_time and not ticket.is_silent:
+                is_apart = is_heavy and waited_s < SLOW_ROSTER_WAIT_S and self._is_slow(ticket)
+                queues[is_apart].append(item)
+        for queue in queues:
+            while len(queue) >= size or (
+                len(queue) >= MIN_ROSTER_SIZE
+                and now_s - min(item.joined_s for item in queue) >= ROSTER_WAIT_S
+            ):
+                self._send_roster(queue[:size], now_s)
+                del queue[:size]
 
-    def _apply_rule(self, now_s: float, size: int) -> int:
-        """Seat the root's voters, and return the size of its reserve."""
-        driver = self._driver
-        self._record_departures(now_s)
-        self._check_incidents(now_s)
-        if now_s - self._last_non_root_s < timing.HANDOVER_DELAY_S:
-            # Until the previous root's handover has arrived, its tickets seem to be new or absent.
-            return driver.seat_surplus(now_s, size)
-        driver.record_newest_ticket()
-        reserve_count = driver.seat_surplus(now_s, size)
-        if reason := driver.seat_after_hold(now_s):
-            driver.seat_overdue_voters(now_s)
-        self._wait_reason = reason or LobbyWaitReason.TOO_FEW_UNEXPOSED
-        return reserve_count
-
-    def _check_incidents(self, now_s: float) -> None:
-        if self._placement.traffic.is_heavy():
-            return  # The servers soon evict a real roster too, and spare seats are plentiful.
-        if self._incidents.dismiss_invented_incidents(self._pool.voters.values(), now_s):
-            self._driver.rule.raise_hold(now_s, now_s + timing.TICK_INTERVAL_S)
-
-    def _list_due_voters(self, now_s: float) -> list[WaitingVoter]:
-        """Return all voters if this lobby is too slow to seat them, and otherwise the slow ones."""
-        voters = list(self._pool.voters.values())
-        oldest_s = min((voter.arrived_s for voter in voters), default=inf)
-        if voters and now_s - oldest_s >= self._placement.get_handover_delay_s():
-            return voters
-        return list_slow_voters(voters, self._placement.is_surging())
-
-    def _hand_over_voters(self, voters: list[WaitingVoter], now_s: float) -> None:
-        if not voters:
-            return
-        for voter in voters:
-            del self._pool.voters[voter.ticket.voter_index]
-        fitting_count = MAX_HANDOVER_BYTES // compute_max_join_bytes(self._context.manifest)
-        voters = voters[: min(MAX_HANDOVER_COUNT, fitting_count)]
-        tickets = tuple(
-            replace(voter.ticket, waited_ms=_convert_to_ms(now_s - voter.joined_s))
-            for voter in voters
+    def _send_roster(self, roster: list[_WaitingTicket], now_s: float) -> None:
+        tickets, nonce = tuple(item.ticket for item in roster), self._runtime.rng.randbytes(32)
+        coordinator = self._placement.select_coordinator([ticket.gateway for ticket in tickets])
+        for ticket in tickets:
+            item = self._waiting.pop(ticket.voter_index)
+            seat = _Seat(item, coordinator, nonce, now_s + timing.ROSTER_TIMEOUT_S)
+            self._seats[ticket.voter_index] = seat
+        certain_count = sum(not item.needs_claim for item in roster)
+        needs_claim = certain_count < compute_confirmation_quorum(len(roster))
+        message = StartCluster(
+            nonce,
+            tickets,
+            sent_at_s=self._runtime.get_wall_time_s(),
+            needs_claim=needs_claim or now_s < self._claim_until_s,
         )
-        waits_ms = tuple(_convert_to_ms(now_s - voter.first_arrived_s) for voter in voters)
-        hold_ms = _convert_to_ms(self._driver.rule.hold_until_s - now_s)
-        root = self._placement.get_root_lobby()
-        self._runtime.send(root, SubmitTickets(tickets, waits_ms, hold_ms))
-        self._context.liveness.probe_server(root)
+        self._runtime.send(coordinator, message)
 
-
-def _convert_to_ms(duration_s: float) -> int:
-    return int(1000 * min(max(duration_s, 0.0), MAX_HOLD_S))
+    def _forward_tickets(self, now_s: float) -> None:
+        """Send the root the slow devices' tickets, or all if this lobby fills no roster in time."""
+        items = list(self._waiting.values())
+        oldest_s = min((item.arrived_s for item in items), default=now_s)
+        if now_s - oldest_s < self._placement.get_handover_delay_s():
+            items = [item for item in items if self._is_slow(item.ticket)]
+        tickets = tuple(
+            replace(
+                self._waiting.pop(item.ticket.voter_index).ticket,
+                waited_ms=int(1000 * min(now_s - item.joined_s, timing.CAST_DEADLINE_S)),
+                needs_claim=item.needs_claim,
+            )
+            for item in items[:MAX_BATCH_SIZE]
+        )
+        if tickets:
+            root = self._placement.get_root_lobby()
+            self._runtime.send(root, SubmitTickets(tickets))
+            self._context.liveness.probe_server(root)

@@ -4,7 +4,7 @@ from enum import Enum
 from typing import Annotated
 
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
-from ruvera.protocol.frames import Join, PresenceProof
+from ruvera.protocol.frames import Join
 from ruvera.serialization import Bytes32, Index, Record
 
 
@@ -12,11 +12,6 @@ class LobbyWaitReason(Enum):
     """Why a lobby does not seat all of its voters."""
 
     TOO_FEW_VOTERS = "too_few_voters"
-    TOO_FEW_UNEXPOSED = "too_few_unexposed"
-    RECENT_ARRIVAL = "recent_arrival"
-    BEFORE_CLOSE = "before_close"
-    OPEN_CLUSTER = "open_cluster"
-    SILENT_DEVICES = "silent_devices"
     LEDGER_DOWN = "ledger_down"
 
 
@@ -35,7 +30,6 @@ class Ticket(Record, frozen=True):
     waited_ms: Index
     earlier_wait_ms: Index = 0
     is_silent: bool = False
-    presence: PresenceProof | None = None
     sent_at_s: float = 0.0
     needs_claim: bool = False
 
@@ -46,32 +40,9 @@ class Ticket(Record, frozen=True):
 
 
 class SubmitTickets(Record, frozen=True, tag="submit_tickets"):
-    """Adds tickets to the receiver's lobby.
-
-    A lobby states how long each has waited in it, and the rest of its hold.
-    """
+    """Adds tickets to the receiver's lobby."""
 
     tickets: tuple[Ticket, ...]
-    lobby_waits_ms: tuple[Index, ...] = ()
-    hold_ms: Index = 0
-
-
-class HandOverLapses(Record, frozen=True, tag="hand_over_lapses"):
-    """Tells the next root how much longer to wait for each voter who has left the sender's lobby.
-
-    `hold_ms` is how long the waiting voters have already been held for such voters.
-    """
-
-    voter_indexes: tuple[Index, ...]
-    remaining_ms: tuple[Index, ...]
-    hold_ms: Index
-
-
-class WaitsMeasured(Record, frozen=True, tag="waits_measured"):
-    """Tells every server how long the oldest voters have waited in the root lobby."""
-
-    voter_indexes: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
-    waits_ms: Annotated[tuple[Index, ...], CLUSTER_SIZE_LIMIT]
 
 
 class WithdrawTicket(Record, frozen=True, tag="withdraw_ticket"):
@@ -92,34 +63,17 @@ class TicketsDiscarded(Record, frozen=True, tag="tickets_discarded"):
     """Says that the sender's lobby has discarded every ticket so far, and accepts them again."""
 
 
-class CompanionsWaiting(Record, frozen=True, tag="companions_waiting"):
-    """Says that the root lobby has companions for the stalled members, or can wait no longer."""
-
-
-class OldCastSeated(Record, frozen=True, tag="old_cast_seated"):
-    """Tells the root lobby that the cast of a cluster's member is LAST_ABORT_AGE_S old."""
-
-
 class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 
-    `is_last` means that no further roster is expected, so an excluded member would be stranded.
-    `needs_claim` means that too many joins may have left or have another seat. If `may_cancel`, the
-    coordinator then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
-    A last roster waits `deal_timeout_ms` for a late member. If `may_retry`, the time left suffices
-    to dissolve it for a member whom the coordinator cannot reserve. Otherwise that is possible only
-    within `retry_timeout_ms`.
+    `needs_claim` means that too many joins may have left or have another seat. The coordinator
+    then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
     """
 
     nonce: Bytes32
     tickets: Annotated[tuple[Ticket, ...], CLUSTER_SIZE_LIMIT]
-    is_last: bool
     sent_at_s: float = 0.0
-    may_cancel: bool = True
     needs_claim: bool = False
-    deal_timeout_ms: Index = 0
-    may_retry: bool = False
-    retry_timeout_ms: Index = 0
 
 
 class ClaimTickets(Record, frozen=True, tag="claim_tickets"):

@@ -10,12 +10,16 @@ from statistics import mode
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
-from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_attester_count
+from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lobby.companions import CompanionWatch
-from ruvera.node.lobby.rule import ROSTER_SIZE
-from ruvera.node.lobby.traffic import RATE_WINDOW_S, ROOT_TICKET_RATE, RateMeter, TrafficMeter
+from ruvera.node.lobby.traffic import (
+    RATE_WINDOW_S,
+    ROOT_TICKET_RATE,
+    ROSTER_SIZE,
+    RateMeter,
+    TrafficMeter,
+)
 from ruvera.node.timing import (
     HANDOVER_DELAY_S,
     ROOT_TURN_S,
@@ -46,9 +50,7 @@ LOCAL_EXIT_FACTOR = 0.65
 # From this regional rate, the number of ledger entries matters more than the wait for a roster.
 LARGE_ROSTER_CLUSTER_RATE = 20.0
 LARGE_ROSTER_SIZE = 24
-# Bounds the tickets that a gateway sends to the root for voters who may have left.
-MAX_COMPANION_REQUEST_COUNT = 2 * MAX_CLUSTER_SIZE
-# A third of ROOT_TURN_S suffices for the tickets' refreshes and a hold.
+# A third of ROOT_TURN_S suffices for the tickets' refreshes and a roster.
 MIN_GRACE_TURN_COUNT = 3
 SHORT_GRACE_S = MIN_GRACE_TURN_COUNT * ROOT_TURN_S
 
@@ -58,15 +60,13 @@ class Placement:
 
     def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
         self._clock = clock
-        self._root = self._previous_root = context.runtime.server_index
+        self._root = context.runtime.server_index
         self._context = context
         self._regions = [server.region for server in context.manifest.servers]
         self._own_region = self._regions[context.runtime.server_index]
         self.traffic = TrafficMeter(context)
-        self.companions = CompanionWatch(context, self.traffic)
         self._tickets = RateMeter(context.runtime, RATE_WINDOW_S / 2)
         self._was_local = False
-        self._companion_request_count = 0
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
@@ -87,9 +87,6 @@ class Placement:
         ticket_rate = self._tickets.get_rate()
         may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
         self._was_local = may_be_local and ticket_rate >= min_rate
-        if self._companion_request_count:
-            self._companion_request_count -= 1
-            return self._root
         if runtime.rng.random() < self._compute_root_share(ticket_rate):
             return self._root
         if self.is_local:
@@ -97,11 +94,6 @@ class Placement:
         lobby_count = 1 + int(self.traffic.get_regional_cluster_rate() / CLUSTER_RATE_PER_LOBBY)
         lobby_count = max(1, min(lobby_count, len(workers) // MIN_SERVERS_PER_LOBBY))
         return workers[self._context.runtime.rng.randrange(lobby_count) if lobby_count > 1 else 0]
-
-    def request_companions(self, count: int) -> None:
-        """Send `count` more new tickets to the root, where an exposed voter waits for them."""
-        total_count = self._companion_request_count + count
-        self._companion_request_count = min(total_count, MAX_COMPANION_REQUEST_COUNT)
 
     def get_root_lobby(self) -> int:
         """Return the lobby that slow lobbies hand their voters to."""
@@ -122,11 +114,6 @@ class Placement:
             servers, key=lambda server: (server == leader, hash_fields("root-lobby", turn, server))
         )
 
-    def get_previous_root(self) -> int:
-        """Return the server that hosted the root lobby before the current one."""
-        self._refresh_workers()
-        return self._previous_root
-
     def get_handover_delay_s(self) -> float:
         """Return how long this server's lobby tries to fill a roster, unless it is the root."""
         if self.is_local:
@@ -139,30 +126,14 @@ class Placement:
         is_large = self.traffic.get_regional_cluster_rate() >= LARGE_ROSTER_CLUSTER_RATE
         return LARGE_ROSTER_SIZE if is_large else ROSTER_SIZE
 
-    def select_coordinator(
-        self, gateways: list[int], barred: Collection[int] = (), is_final: bool = False
-    ) -> int:
-        """Return the coordinator for members on `gateways`: a random one where most of them are.
-
-        It avoids `barred`, which cannot reserve all of them, only if over 2f candidates remain.
-        Malicious members could otherwise bar every honest one. A roster that `is_final` has no
-        successor for a barred member, so one candidate suffices.
-        """
+    def select_coordinator(self, gateways: list[int]) -> int:
+        """Return the coordinator for members on `gateways`: a random one where most of them are."""
         own_index = self._context.runtime.server_index
-        if (
-            self.is_local
-            and 2 * gateways.count(own_index) > len(gateways)
-            and own_index not in barred
-        ):
+        if self.is_local and 2 * gateways.count(own_index) > len(gateways):
             return own_index
         unreachable = self._context.liveness.unreachable_servers
         region = mode(self._regions[gateway] for gateway in gateways)
         workers = [item for item in self._get_workers(region) if item not in unreachable]
-        if any(item in barred for item in workers):
-            others = [item for item in chain(*self._workers.values()) if item not in unreachable]
-            groups = ([item for item in group if item not in barred] for group in (workers, others))
-            size_limit = 0 if is_final else 2 * self._context.manifest.fault_limit
-            workers = next((group for group in groups if len(group) > size_limit), others)
         return self._context.runtime.rng.choice(workers or [own_index])
 
     def select_gateway(self) -> int:
@@ -302,8 +273,6 @@ class Placement:
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
             if is_large and workers[-1] == replica.leader_index:
                 workers.pop()
-        root = self.select_root(turn, chain(*self._workers.values()))
-        if root != self._root:
-            self._previous_root, self._root = self._root, root
-        # As its region's first lobby, the root has companions for the voters that it is handed.
+        self._root = root = self.select_root(turn, chain(*self._workers.values()))
+        # As its region's first lobby, the root has clustermates for the voters that it is handed.
         self._workers[self._regions[root]].sort(key=lambda server: server != root)

@@ -4,13 +4,14 @@ from collections import deque
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
 from ruvera.node.context import NodeContext
-from ruvera.node.lobby.rule import ROSTER_SIZE
 from ruvera.node.timing import HANDOVER_DELAY_S, PEER_TIMEOUT_S
 from ruvera.runtime import Runtime
 
+# Sizes that are divisible by 4 need the smallest share of confirmations.
+ROSTER_SIZE = 20
 RATE_WINDOW_S = 4 * PEER_TIMEOUT_S
 MAX_EVENT_COUNT = 4096
-# At this rate the root's reserve and roster fill within HANDOVER_DELAY_S, with some slack.
+# At this rate the root fills two rosters within HANDOVER_DELAY_S.
 ROOT_TICKET_RATE = 2 * ROSTER_SIZE / HANDOVER_DELAY_S
 
 

@@ -1,9 +1,9 @@
-"""How often clusters have recorded each voter as absent or as reported."""
+"""How often clusters have recorded each voter as exposed."""
 
 from collections import Counter
 from collections.abc import Collection
 
-from ruvera.election.entries import ClusterOpened
+from ruvera.archive.entries import ClusterOpened
 from ruvera.election.manifest import Manifest
 
 # A malicious server can open and abort clusters of voters who never joined. The budgets of f
@@ -35,9 +35,3 @@ class IncidentCounts:
                 return
         for voter in voters:
             self.counts[voter] = self.counts.get(voter, 0) + 1
-
-    def __copy__(self) -> "IncidentCounts":
-        result = IncidentCounts(self._manifest)
-        result.counts = self.counts.copy()
-        result._coordinator_totals = self._coordinator_totals.copy()
-        return result

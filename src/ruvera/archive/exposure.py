@@ -6,12 +6,9 @@ See journal/decisions/exposure-bound.md for the choice of the constants.
 
 from collections.abc import Iterable
 
-from ruvera.election.limits import MIN_SET_SIZE
-
+MIN_SET_SIZE = 10
 UNEXPOSED_PER_SECOND_SUM = 4
 UNEXPOSED_PER_LATER_SUM = 20
-# Each further sum needs a new cast by the voter.
-MAX_AUTOMATIC_SUM_COUNT = 2
 
 
 def compute_exposure_weight(exposure_count: int) -> int:
