@@ -24,7 +24,7 @@ def grace_s() -> float:
 
 @pytest.fixture
 def election(server_count: int, grace_s: float) -> Iterator[SimulatedElection]:
-    """An open election with a full reserve. The variable SCENARIO_SEED selects other random timings."""
+    """An open election with a full reserve. SCENARIO_SEED selects other random timings."""
     seed = int(os.environ.get("SCENARIO_SEED", "0"))
     with SimulatedElection(seed, server_count, grace_s=grace_s) as election:
         election.wait_until_open()

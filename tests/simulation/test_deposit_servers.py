@@ -30,6 +30,7 @@ from ruvera.node.gateway import cast_deposits
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
+from tests.simulation.final_checks import finish_election
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit

@@ -4,9 +4,9 @@ import pytest
 
 from tests.simulation.final_checks import finish_election
 from tests.simulation.standing_election import (
-    PROMISED_STAY_S,
     StandingElection,
 )
+from tests.simulation.uncounted_voters import PROMISED_STAY_S
 
 YES, NO = 0, 1
 
