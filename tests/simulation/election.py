@@ -243,7 +243,13 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         socket_count = len(self.sockets)
         for voter in range(ROLL_SIZE - RESERVE_SIZE, ROLL_SIZE):
             region = voter % len(self.manifest.region_names)
-            row = TraceRow(self.world.now_s, voter, region, self._generate_choice(), rtt_ms=10)
+            row = TraceRow(
+                arrival_s=self.world.now_s,
+                voter_index=voter,
+                region=region,
+                choice=self._generate_choice(),
+                rtt_ms=10,
+            )
             self.reserve_devices.append(SimulatedDevice(row))
             self._start_cast(self.reserve_devices[-1])
         self.wait_until(
