@@ -48,7 +48,6 @@ def run_faulty_election(election):
     election.wait_for_devices(election.devices)
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("seed", range(3))
 def test_traffic_of_a_faulty_election_isolates_no_ballot(seed):
     with SimulatedElection(seed, server_count=5) as election:

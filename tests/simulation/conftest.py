@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
+from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
 from tests.simulation.standing_election import StandingElection
 
@@ -38,3 +39,8 @@ def standing_election(server_count: int) -> Iterator[StandingElection]:
     with StandingElection(seed, server_count) as election:
         election.wait_until_open()
         yield election
+
+
+@pytest.fixture
+def network(election: SimulatedElection, monkeypatch: pytest.MonkeyPatch) -> DeviceNetwork:
+    return DeviceNetwork(election, monkeypatch)

@@ -11,7 +11,7 @@ from typing import Any
 
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import CastProgress, VoterClient
-from ruvera.consensus.replica import initialize_storage
+from ruvera.consensus.store import initialize_storage
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
 from ruvera.election.entries import GraceEnded

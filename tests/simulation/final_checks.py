@@ -6,7 +6,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
-from ruvera.node.evidence.store import read_evidence
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
 from ruvera.runtime import Table
 from ruvera.simulator.checker import check_history

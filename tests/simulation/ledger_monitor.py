@@ -16,7 +16,7 @@ from ruvera.election.entries import (
     decode_verdict,
 )
 from ruvera.election.manifest import Manifest
-from ruvera.node.evidence.store import read_evidence
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
 from ruvera.serialization import Record

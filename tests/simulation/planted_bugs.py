@@ -13,7 +13,6 @@ from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
-from ruvera.ledger.state import ElectionState
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -35,14 +34,6 @@ def acknowledge_before_fsync() -> Patch:
         callback()
 
     return patch.object(LedgerStore, "call_when_durable", call_at_once)
-
-
-def expose_counted_voters() -> Patch:
-    def count_subtotal(original: Callable, state: ElectionState, entry: SubtotalCommitted) -> None:
-        original(state, entry)
-        state.exposures.add_incidents(None, entry.subtotal.voter_indexes)
-
-    return _wrap_function(ElectionState, "_count_subtotal", count_subtotal)
 
 
 def commit_with_minority() -> Patch:
@@ -113,7 +104,6 @@ PLANTED_BUGS: dict[str, Callable[[], Patch]] = {
     for function in (
         acknowledge_before_fsync,
         commit_with_minority,
-        expose_counted_voters,
         issue_receipt_for_rejected_entry,
         vote_before_rejoin,
         omit_overlap_check,

@@ -3,14 +3,12 @@
 import logging
 from random import Random
 
-from tests.simulation.excuses import list_reported_dealers
-
 from ruvera.consensus.messages import PreVoteRequest
 from ruvera.election.checkpoint import QuorumKind, count_required_signers
 from ruvera.serialization import Record
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.faults import FaultInjector, Revert
-from tests.simulation.final_checks import count_lost_voters, finish_election
+from tests.simulation.final_checks import finish_election
 from tests.simulation.ledger_monitor import PROMISED_HOLDER_COUNT
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.operators import Operators
@@ -106,6 +104,9 @@ def run_election(election: MaliciousElection) -> None:
     election.fault_names += names if election.malicious_servers else []
     world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02, 0.1])
+    election.fills_reserve = False
+    if rng.random() < 0.5:
+        election.start_trustees()
     injector, operators = DuplicateInjector(election), Operators(election)
     if rng.random() < 0.6:  # Otherwise the faults start during key generation.
         # A leader that attacks from its start is usually deposed before the first ballot.
@@ -119,7 +120,7 @@ def run_election(election: MaliciousElection) -> None:
     world.run_for(rng.uniform(5, 20))
     injector.heal_faults()
     election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
-    _wait_for_unexposed_voters(election)
+    _wait_for_answers(election)
     if rng.random() < 0.2:
         _vote_across_recovery(election, operators)
 
@@ -139,7 +140,6 @@ def run_election(election: MaliciousElection) -> None:
         world.run_for(max(election.close_s + 2 * GRACE_S - world.now_s, 0))
         heal_fork()
     finish_election(election, PROGRESS_TIMEOUT_S)
-    count_lost_voters(election)
     election.ledger.check_certificates(election.coalition.archive.branches)
     if rng.random() < 0.1 and operators.has_backups:
         # The key directories restore the close. The monitor permits only one total.
@@ -157,7 +157,7 @@ def _vote_across_recovery(election: MaliciousElection, operators: Operators) -> 
     election.world.run_for(rng.uniform(0, 8))
     operators.lose_disks()
     election.wait_until(lambda: not ledger.is_recovering, PROGRESS_TIMEOUT_S, "recovery")
-    _wait_for_unexposed_voters(election)
+    _wait_for_answers(election)
 
 
 def _elect_malicious_leader(election: MaliciousElection) -> None:
@@ -176,11 +176,8 @@ def _elect_malicious_leader(election: MaliciousElection) -> None:
     world.message_filters.remove(filter_campaign)
 
 
-def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
-    """Require several clusters, and a receipt for each connected voter who is not exposed.
-
-    An exposed voter needs up to 20 new companions, which would multiply the cost of a seed.
-    """
+def _wait_for_answers(election: MaliciousElection) -> None:
+    """Require MIN_BALLOT_COUNT ballots, and a receipt or a deposit for each connected voter."""
     world = election.world
     devices = [device for device in election.devices if device.row.behavior == "honest"]
     next_burst_s, next_check_s = world.now_s + 5, 0.0
@@ -193,13 +190,18 @@ def _wait_for_unexposed_voters(election: MaliciousElection) -> None:
         waiting_voters = {
             device.row.voter_index
             for device in devices
-            if not device.has_receipt and (device.finish_s is None or device.result is not None)
-        }.difference(election.list_voters_with_exposed_joins(), list_reported_dealers(election))
-        if not waiting_voters and election.get_state().ballot_count >= MIN_BALLOT_COUNT:
+            if not device.has_receipt and device.deposit_s is None
+            if device.finish_s is None or device.result is not None
+        }
+        state = election.get_state()
+        if (
+            not waiting_voters
+            and state.ballot_count + state.deposits.waiting_count >= MIN_BALLOT_COUNT
+        ):
             return True
         if world.now_s >= next_burst_s:
             next_burst_s += BURST_INTERVAL_S
             election.add_devices(LATE_BURST_SIZE, spread_s=0.5, vote_again_after_s=5)
         return False
 
-    election.wait_until(is_served, PROGRESS_TIMEOUT_S, "receipt for every unexposed voter")
+    election.wait_until(is_served, PROGRESS_TIMEOUT_S, "answer for every voter")

@@ -1,23 +1,11 @@
 """Amendments that race with joins and with the grace."""
 
-from random import Random
-
 import pytest
 
 from ruvera.election.amendments import AmendmentKind
-from ruvera.election.credentials import generate_credential
-from ruvera.election.entries import encode_entry
 from ruvera.protocol.outcome import Outcome
 from tests.simulation.election import SimulatedElection
-from tests.support.amendments import sign_next_amendment
-from tests.support.elections import ELECTION_ID
-
-NEW_PUBLIC_KEY = generate_credential(0, Random(0)).derive_signing_key(ELECTION_ID).public_key
-
-
-def submit_amendment(election, kind, **fields):
-    amendment = sign_next_amendment(election.get_state().amendments, kind, **fields)
-    election.world.list_programs()[0].context.replica.submit(encode_entry(amendment))
+from tests.simulation.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 @pytest.mark.parametrize(

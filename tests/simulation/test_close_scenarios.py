@@ -2,20 +2,22 @@
 
 import pytest
 from msgspec.structs import replace
-from ruvera.election.exposure import UNEXPOSED_PER_SECOND_SUM
 
-from ruvera.election.entries import ClusterAborted
-from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.messages import StartCluster
-from ruvera.protocol.frames import ClusterReply, Proposal, Report
+from ruvera.protocol.frames import ClusterReply, Complaint, Proposal
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record, encode
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.gateways import limit_capacity
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.scenarios import assert_counted
 
 
 @pytest.mark.parametrize("pause_s", [2, 3, 4, 6])
@@ -46,9 +48,7 @@ def test_eight_dealers_of_invalid_shares_do_not_exhaust_the_grace(
 ) -> None:
     election.schedule_close(delay_s=5)
     election.add_devices(8, behavior="bad_shares")
-    wait_for_receipts(election, election.add_devices(24))
-    aborts = [item for _, item, _ in election.ledger.entries if isinstance(item, ClusterAborted)]
-    assert len(aborts[0].reported_voters) > 1
+    wait_for_receipts_or_deposits(election, election.add_devices(24))
     finish_election(election)
 
 
@@ -73,21 +73,18 @@ def test_slow_members_join_the_replacement_of_a_dissolved_remainder(
     finish_election(election)
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
-def test_survivors_of_a_stalled_cluster_join_the_last_one(election: SimulatedElection) -> None:
+def test_survivors_of_a_stalled_cluster_are_counted_in_a_set(election: SimulatedElection) -> None:
     election.add_devices(9, vanish_at=6 / 8, rtt_ms=70)  # They never release.
     survivors = election.add_devices(11, rtt_ms=70)
     election.wait_until(lambda: election.get_state().open_clusters, 30, "open cluster")
     election.schedule_close(delay_s=4)
-    companions = election.add_devices(UNEXPOSED_PER_SECOND_SUM * (len(survivors) + 1), reading_s=40)
-    wait_for_receipts(election, survivors + companions)
-    assert election.list_voters_with_exposed_joins() == [item.row.voter_index for item in survivors]
-    assert election.list_exposed_voters() == list(range(20))
-    finish_election(election)
+    later_devices = election.add_devices(48, reading_s=40)
+    assert_counted(election, survivors + later_devices)
+    assert set(range(9, 20)) <= set(election.list_set_voters())
 
 
-@pytest.mark.parametrize(("return_after_s", "expected_count"), [(25, 20), (None, 0)])
-def test_stalled_last_cluster_is_counted_only_if_its_members_return(
+@pytest.mark.parametrize(("return_after_s", "expected_count"), [(25, 20), (None, 11)])
+def test_stalled_last_cluster_loses_only_the_members_who_never_return(
     election: SimulatedElection, return_after_s: float | None, expected_count: int
 ) -> None:
     election.schedule_close(delay_s=3)
@@ -95,7 +92,7 @@ def test_stalled_last_cluster_is_counted_only_if_its_members_return(
     election.add_devices(11, rtt_ms=70)
     election.wait_for_devices(election.devices)
     finish_election(election)
-    assert election.get_state().ballot_count == expected_count
+    assert election.get_state().ballot_count == RESERVE_SIZE + expected_count
 
 
 @pytest.mark.parametrize("outage_s", [15, 90])
@@ -172,7 +169,7 @@ def test_voters_queued_under_overload_get_receipts_after_close(
 
 @pytest.mark.parametrize("rtt_ms", [1200, 3000])
 @pytest.mark.parametrize("region", [0, 2])
-def test_last_lobby_waits_for_a_slow_device_whose_gateway_failed(
+def test_slow_device_whose_gateway_fails_at_the_close_is_counted(
     election: SimulatedElection, region: int, rtt_ms: float
 ) -> None:
     election.schedule_close(delay_s=11)
@@ -181,7 +178,7 @@ def test_last_lobby_waits_for_a_slow_device_whose_gateway_failed(
     [gateway] = [socket.host for socket in election.sockets if socket.hello]
     devices += election.add_devices(12, region=3, rtt_ms=70)
     gateway.pause()
-    wait_for_receipts(election, devices)
+    wait_for_receipts_or_deposits(election, devices)
     gateway.resume()
     finish_election(election)
 
@@ -272,51 +269,39 @@ def test_slow_clocks_of_a_minority_admit_no_late_voter(election: SimulatedElecti
     assert {device.result.outcome for device in late_devices} == {Outcome.CLOSED}
 
 
-def test_falsely_reported_voter_joins_the_last_cluster(
+def test_voters_are_counted_despite_false_complaints(
     election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     confirm_set = Member.confirm_set
 
-    def report_falsely(member: Member, proposal: Proposal) -> ClusterReply:
+    def complain_falsely(member: Member, proposal: Proposal) -> ClusterReply:
         if member.seat.position == proposal.positions[0]:
-            return Report(proposal.cluster_id, proposal.positions[1])
+            return Complaint(proposal.cluster_id)
         return confirm_set(member, proposal)
 
-    monkeypatch.setattr(Member, "confirm_set", report_falsely)
+    monkeypatch.setattr(Member, "confirm_set", complain_falsely)
     election.schedule_close(delay_s=5)
-    election.add_devices(3, vanish_at=2 / 8)  # Without spare members, one report dissolves.
+    election.add_devices(3, vanish_at=2 / 8)  # Without spare members, one complaint dissolves.
     devices = election.add_devices(15)
-    wait_for_receipts(election, devices)
-    state = election.get_state()
-    assert sum(state.get_report_count(device.row.voter_index) for device in devices) == 1
+    wait_for_receipts_or_deposits(election, devices)
     finish_election(election)
 
 
-def test_reported_dealers_dissolve_at_most_two_clusters_after_close(
+def test_voters_are_counted_beside_fifteen_invalid_dealers_at_the_close(
     election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    get_report_count = ElectionState.get_report_count
-    monkeypatch.setattr(
-        ElectionState,
-        "get_report_count",
-        lambda state, voter: get_report_count(state, voter) + (voter < 15),
-    )
     confirm_set = Member.confirm_set
 
-    def report_dealers(member: Member, proposal: Proposal) -> ClusterReply:
+    def complain_of_dealers(member: Member, proposal: Proposal) -> ClusterReply:
         roster = election.privacy.clusters[proposal.cluster_id].roster
-        for position, item in enumerate(roster.members, start=1):
-            if item.header.voter_index < 15:
-                return Report(proposal.cluster_id, position)
+        if any(item.header.voter_index < 15 for item in roster.members):
+            return Complaint(proposal.cluster_id)
         return confirm_set(member, proposal)
 
-    monkeypatch.setattr(Member, "confirm_set", report_dealers)
+    monkeypatch.setattr(Member, "confirm_set", complain_of_dealers)
     election.schedule_close(delay_s=5)
     election.add_devices(15, behavior="bad_shares")
-    # With one reported voter, 36 fresh ones would fill a cluster and the reserve.
-    wait_for_receipts(election, election.add_devices(36))
-    assert sum(isinstance(item, ClusterAborted) for _, item, _ in election.ledger.entries) == 2
-    finish_election(election)
+    assert_counted(election, election.add_devices(36), timeout_s=10)
 
 
 @pytest.mark.parametrize("grace_s", [60])

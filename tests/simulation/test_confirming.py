@@ -7,8 +7,6 @@ from ruvera.simulator.behaviors import DEVICE_CLASSES, BadPartialSumDevice
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
-
 
 class InvalidSharesDevice(Device):
     """Sends invalid shares to the clustermates at the next positions."""

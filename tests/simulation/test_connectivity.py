@@ -69,7 +69,6 @@ def test_timeout_adapts_to_a_slow_network(election):
         assert measure_isolation_delay_s(election, server) is None
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 def test_coordinator_without_contact_sends_no_roster_then_or_later(election):
     world, rosters = election.world, record_frames(election, frames.Roster)
     starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)

@@ -18,38 +18,21 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.serialization import encode
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.observers import list_entries, record_frames, record_messages
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
-
-BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 2 / 8, 3 / 8, 5 / 8
-
-
-def wait_for_cluster(election):
-    """Return the ID and the coordinator of the first open cluster."""
-    election.world.run_until(lambda: election.get_state().open_clusters, 10, poll_interval_s=0.005)
-    [(cluster_id, cluster)] = election.get_state().open_clusters.items()
-    return cluster_id, cluster.coordinator
-
-
-def is_certificate(request):
-    return isinstance(frames.decode_server_frame(request.frame), frames.Certificate)
-
-
-def deliver_only_some_certificates(election, count):
-    """Run until a coordinator has sent its 20 certificates, of which only `count` arrive."""
-    certificates = []
-
-    def should_drop(request):
-        if not is_certificate(request):
-            return False
-        certificates.append(request)
-        return count < len(certificates) <= 20
-
-    record_messages(election, ForwardRequest, should_drop)
-    election.wait_until(lambda: len(certificates) >= 20, 10, "certificates")
-    election.world.run_for(0.2)
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.observers import (
+    list_entries,
+    list_roster_sizes,
+    record_frames,
+    record_messages,
+)
+from tests.simulation.scenarios import (
+    BEFORE_CONFIRM,
+    BEFORE_DEAL,
+    BEFORE_RELEASE,
+    assert_counted,
+    deliver_only_some_certificates,
+    wait_for_cluster,
+)
 
 
 @pytest.mark.parametrize(("dropout_count", "expected_abort_count"), [(4, 0), (5, 1)])
@@ -93,10 +76,10 @@ def test_successor_without_the_roster_dissolves_at_once_if_no_set_was_confirmed(
     election.wait_until(lambda: list_entries(election, ClusterAborted), 0.8, "dissolve")
 
 
-def test_last_roster_waits_for_a_deal_that_is_two_seconds_late(election):
+def test_member_whose_deal_is_two_seconds_late_is_counted(election):
     election.add_devices(1, rtt_ms=20, vanish_at=BEFORE_DEAL, return_after_s=2)
     election.add_devices(19, rtt_ms=20)
-    wait_for_receipts(election, election.devices, timeout_s=10)
+    assert_counted(election, election.devices, timeout_s=10)
 
 
 def test_no_certificate_leaves_before_the_draft_is_durable(election):
@@ -122,7 +105,7 @@ def test_dissolve_that_a_certificate_has_overtaken_is_reconsidered(election):
     wait_for_receipts(election, devices, timeout_s=10)
 
 
-def test_exposed_members_are_trimmed_from_a_set_that_dropouts_unbalanced(election, monkeypatch):
+def test_exposed_members_join_no_roster_and_are_counted(election, monkeypatch):
     start_attempt = Device._start_attempt
 
     def start_exposed_attempt(device):
@@ -133,13 +116,13 @@ def test_exposed_members_are_trimmed_from_a_set_that_dropouts_unbalanced(electio
     devices = election.add_devices(4 + 14)
     election.add_devices(2, vanish_at=BEFORE_DEAL)
     election.world.run_for(12)
-    assert election.get_state().ballot_count == 3 + 14
-    wait_for_receipts(election, devices + election.add_devices(20), timeout_s=10)
+    assert list_roster_sizes(election) == [14 + 2]
+    assert election.get_state().ballot_count == 14
+    assert_counted(election, devices)
     assert list_entries(election, ClusterAborted) == []
-    finish_election(election)
 
 
-@pytest.mark.parametrize("frame_type", [frames.Deal, frames.Report, frames.Release])
+@pytest.mark.parametrize("frame_type", [frames.Deal, frames.Complaint, frames.Release])
 def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, frame_type):
     starts, liar = record_messages(election, StartCluster), election.world.hosts[2].runtime
     devices = election.add_devices(20, region=1, rtt_ms=300)
@@ -148,7 +131,7 @@ def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, fr
     for ticket in starts[0][2].tickets:
         fields = {
             frames.Deal: (b"", b"", bytes(64)),
-            frames.Report: (1,),
+            frames.Complaint: (),
             frames.Release: (encode_scalars([1, 1]),),
         }
         frame = encode(frame_type(cluster_id, *fields[frame_type]))
@@ -161,15 +144,13 @@ def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, fr
     assert all(device.has_receipt for device in devices)
 
 
-def test_voter_whose_invalid_ballot_a_gateway_passed_on_is_reported(
-    election, monkeypatch, fault_hold_s
+def test_clustermates_of_an_invalid_ballot_that_a_gateway_passed_on_are_counted(
+    election, monkeypatch
 ):
     monkeypatch.setattr("ruvera.node.gateway.admission.verify_new_join", lambda *_: None)
     election.add_devices(1, behavior="invalid_ballot")
-    wait_for_receipts(election, election.add_devices(20), timeout_s=20 + 2 * fault_hold_s)
-    # A report may be false, so the voter gets a second attempt if its backoff ends within the hold.
-    expected = [(0,), (0,)] if fault_hold_s else [(0,)]
-    assert [entry.reported_voters for entry in list_entries(election, ClusterAborted)] == expected
+    assert_counted(election, election.add_devices(20), timeout_s=20)
+    assert list_entries(election, ClusterAborted) and election.list_exposed_voters() == []
 
 
 def test_forged_roster_copy_does_not_stop_a_successor(election):
@@ -179,20 +160,20 @@ def test_forged_roster_copy_does_not_stop_a_successor(election):
     election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
 
 
-def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeypatch, fault_hold_s):
+def test_live_coordinator_that_withholds_its_round_is_replaced(election, monkeypatch):
     devices = election.add_devices(20, rtt_ms=300)
     cluster_id, coordinator = wait_for_cluster(election)
     cluster_round = election.world.hosts[coordinator].program.coordinator.rounds[cluster_id]
     cluster_round.stage = RoundStage(cluster_round)
-    monkeypatch.setattr(cluster_round, "check_timers", lambda _: None)
-    wait_for_receipts(election, devices, timeout_s=90 + fault_hold_s)
+    monkeypatch.setattr(cluster_round, "check_timers", lambda: None)
+    wait_for_receipts(election, devices, timeout_s=20)
     assert len(list_entries(election, ClusterReassigned)) == 1
     assert election.list_exposed_voters() == []
 
 
-def test_leader_aborts_a_cluster_that_no_coordinator_ends(election, monkeypatch):
+def test_servers_abort_a_cluster_that_no_coordinator_ends(election, monkeypatch):
     election.add_devices(20, rtt_ms=300)
     wait_for_cluster(election)
     for method_name in ("handle_reply", "check_timers"):
         monkeypatch.setattr(Round, method_name, lambda *_: None)
-    election.wait_until(lambda: list_entries(election, ClusterAborted), 155, "abort")
+    election.wait_until(lambda: list_entries(election, ClusterAborted), 23, "abort")

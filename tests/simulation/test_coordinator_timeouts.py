@@ -20,11 +20,10 @@ from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.serialization import encode
 from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.test_coordinator_rules import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
+from tests.simulation.scenarios import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
-    pytest.mark.usefixtures("proved_ballot_count"),
 ]
 
 
@@ -39,17 +38,6 @@ def stage_times_s(election, monkeypatch):
 
     monkeypatch.setattr(Round, "enter_stage", record_stage)
     return times_s
-
-
-@pytest.fixture(autouse=True)
-def _expect_further_rosters(monkeypatch):
-    """A lobby's last roster would wait longer for its deals."""
-    start_round = Coordinator._start_round
-
-    def start_ordinary_round(self, lobby, message, deals):
-        start_round(self, lobby, replace(message, is_last=False), deals)
-
-    monkeypatch.setattr(Coordinator, "_start_round", start_ordinary_round)
 
 
 def reassign_before_certificate(election, lost_type):
@@ -112,10 +100,9 @@ def test_proposal_follows_the_reservation_at_once(election, stage_times_s):
 
 
 @pytest.mark.parametrize(("dropout_count", "returning_count"), [(6, 0), (8, 1)])
-def test_busy_cluster_without_a_quorum_of_deals_dissolves_early(
+def test_cluster_without_a_quorum_of_deals_dissolves_early(
     election, monkeypatch, dropout_count, returning_count
 ):
-    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
     election.add_devices(dropout_count, rtt_ms=50, vanish_at=BEFORE_DEAL)
     election.add_devices(returning_count, rtt_ms=50, vanish_at=BEFORE_DEAL, return_after_s=3)
     election.add_devices(20 - dropout_count - returning_count, rtt_ms=50)
@@ -214,11 +201,10 @@ def test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refre
 @pytest.mark.parametrize(
     ("dropout_count", "slow_count", "expected_abort_count"), [(5, 0, 1), (7, 0, 0), (0, 5, 0)]
 )
-def test_busy_cluster_without_a_quorum_of_confirmations_dissolves_early_if_it_safely_can(
+def test_cluster_without_a_quorum_of_confirmations_dissolves_early_if_it_safely_can(
     election, monkeypatch, dropout_count, slow_count, expected_abort_count
 ):
-    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
-    monkeypatch.setattr("ruvera.node.lobby.seating.SLOW_RESPONSE_TIME_S", 10)
+    monkeypatch.setattr("ruvera.node.lobby.tickets.SLOW_RESPONSE_TIME_S", 10)
     election.add_devices(slow_count, rtt_ms=1700, reading_s=8)
     election.add_devices(dropout_count, rtt_ms=50, vanish_at=BEFORE_CONFIRM, reading_s=10)
     election.add_devices(20 - dropout_count - slow_count, rtt_ms=50, reading_s=10)

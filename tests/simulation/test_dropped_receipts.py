@@ -4,37 +4,19 @@ import pytest
 
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.read_barrier import BarrierRequest
-from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind
-from ruvera.election.entries import encode_entry
 from ruvera.node.routing import Envelope
 from ruvera.protocol.frames import Counted, RetryAfter
 from ruvera.serialization import encode
+from tests.simulation.attack_scenarios import ScriptedElection, falsify_rounds
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.test_amendment_scenarios import submit_amendment
-from tests.simulation.test_live_list_monitor import falsify_rounds
-from tests.simulation.test_scripted_attacks import ScriptedElection
-from tests.support.ledgers import create_resumption
+from tests.simulation.scenarios import recover_from_backups, submit_amendment
 
 MALICIOUS_SERVER = 0
-
-
-def recover_from_backups(election, backups):
-    for host, backup in zip(election.world.hosts, backups, strict=True):
-        election.crash_server(host.index)
-        host.restore_disk(backup)
-        record_recovery_consent(host.disk, election.manifest)
-    election.ledger.start_recovery()
-    for host in election.world.hosts:
-        host.start()
-    election.wait_until_open(timeout_s=60)
-    node = election.list_honest_nodes()[0]
-    election.ledger.finish_recovery(node)
-    node.context.replica.submit(encode_entry(create_resumption(node.context.state)))
 
 
 @pytest.mark.parametrize("has_stored_state", [False, True])

@@ -1,13 +1,13 @@
-"""The last voters find a roster when traffic stops long before the close."""
+"""The last voters are counted when traffic stops long before the close."""
 
 import pytest
 
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_roster_sizes
+from tests.simulation.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.scenarios import assert_counted
 
 
 @pytest.mark.parametrize("fault_delay_s", [0, 0.5, 1, 1.5, 2, 2.5, 3, 3.5])
-def test_root_waits_for_the_voters_of_a_gateway_with_a_slow_disk(election, fault_delay_s):
+def test_voters_of_a_gateway_with_a_slow_disk_are_counted(election, fault_delay_s):
     nodes = election.world.list_programs()
     excluded = {nodes[0].placement.get_root_lobby(), nodes[0].context.replica.leader_index}
     gateway_index = min({1, 2, 3} - excluded)
@@ -16,13 +16,12 @@ def test_root_waits_for_the_voters_of_a_gateway_with_a_slow_disk(election, fault
     devices += election.add_devices(4, region=gateway_index, rtt_ms=400)
     election.world.run_for(1)
     election.world.hosts[gateway_index].extra_fsync_s = 2.5
-    wait_for_receipts(election, devices)
-    assert list_roster_sizes(election) == [24]
+    assert_counted(election, devices)
 
 
-def test_group_that_fails_over_in_steady_traffic_is_not_split(election):
+def test_group_that_fails_over_in_steady_traffic_is_counted(election):
     for _ in range(8):
-        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
+        wait_for_receipts_or_deposits(election, election.add_devices(20, rtt_ms=70))
     devices = election.add_devices(1, rtt_ms=70)
     election.world.run_for(5)
     devices += election.add_devices(16, rtt_ms=70)
@@ -30,14 +29,13 @@ def test_group_that_fails_over_in_steady_traffic_is_not_split(election):
     for _ in range(6):
         devices += election.add_devices(1, rtt_ms=70)
         election.world.run_for(0.13)
-    wait_for_receipts(election, devices)
+    assert_counted(election, devices)
 
 
-def test_last_twenty_voters_of_slow_traffic_share_a_roster_with_spare_members(election):
+def test_last_twenty_voters_of_slow_traffic_are_counted(election):
     devices = []
     for _ in range(19):
         devices += election.add_devices(1, rtt_ms=70)
         election.world.run_for(3)
     election.add_devices(1, rtt_ms=70, vanish_at=7 / 8)
-    wait_for_receipts(election, devices)
-    assert len(list_roster_sizes(election)) == 1
+    assert_counted(election, devices)

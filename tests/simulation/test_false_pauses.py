@@ -7,9 +7,12 @@ from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.timing import FAILURE_DETECTION_S
 from ruvera.protocol.device import Device
-from tests.simulation.test_live_list_monitor import falsify_rounds
-from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
-from tests.simulation.test_scripted_attacks import ScriptedElection
+from tests.simulation.attack_scenarios import (
+    FIRST_LEADER,
+    GRACE_S,
+    ScriptedElection,
+    falsify_rounds,
+)
 
 SERVER_COUNT = 8
 # With the leader they are a majority, but their NotLive messages are too few to depose it.

@@ -12,9 +12,7 @@ from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import record_frames, record_messages
-from tests.simulation.test_coordinator_rules import deliver_only_some_certificates, wait_for_cluster
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+from tests.simulation.scenarios import deliver_only_some_certificates, wait_for_cluster
 
 
 def crash_coordinator_and_forge(election, voters, member_count, has_released):

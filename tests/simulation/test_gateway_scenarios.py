@@ -23,6 +23,7 @@ from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open, limit_capacity
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.scenarios import select_follower
 
 
 def record_frames(election, frame_type):
@@ -39,11 +40,6 @@ def record_frames(election, frame_type):
 
 def disable_balancing(election):
     election.world.message_filters.append(lambda *items: not isinstance(items[2], QueueWaitRequest))
-
-
-def select_follower(election):
-    """Return a host that neither leads nor shares its region."""
-    return election.world.hosts[2 if election.find_leader() == 3 else 3]
 
 
 def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(election):
@@ -482,7 +478,6 @@ def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(elect
     wait_for_receipts(election, devices, timeout_s=40)
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
     election, monkeypatch, fault_hold_s
 ):
@@ -500,7 +495,6 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("server_count", [6])
 def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(election):
     election.world.isolate_servers([2, 3])
@@ -519,7 +513,6 @@ def test_gateways_isolated_for_minutes_do_not_dissolve_a_healthy_cluster(electio
     assert (dissolves, election.list_exposed_voters()) == ([], [])
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 def test_cluster_that_a_long_outage_interrupts_is_dissolved_without_its_devices(election):
     deals, devices = record_frames(election, frames.Deal), election.add_devices(20, rtt_ms=70)
     election.world.run_until(lambda: deals, 30, poll_interval_s=0.001)

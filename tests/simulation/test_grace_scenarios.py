@@ -5,16 +5,16 @@ import pytest
 from ruvera.protocol.outcome import Outcome
 from tests.simulation.final_checks import (
     check_grace,
-    count_lost_voters,
     finish_election,
     wait_for_receipts,
+    wait_for_receipts_or_deposits,
 )
 from tests.simulation.gateways import limit_capacity, restrict_gateways
 from tests.simulation.outages import end_outage, start_outage
 
 
 def finish_without_loss(election):
-    wait_for_receipts(election, election.devices, timeout_s=900)
+    wait_for_receipts_or_deposits(election, election.devices, timeout_s=900)
     finish_election(election)
 
 
@@ -149,6 +149,5 @@ def test_half_of_all_devices_vanish_at_once_in_the_last_minute(election, before_
     election.world.run_for(60 - before_close_s)
     election.silence_devices(devices[::2])
     election.world.run_for(before_close_s + 1)
-    finish_election(election)
+    assert not finish_election(election)
     assert any(device.has_vanished for device in devices)
-    assert not count_lost_voters(election)

@@ -8,7 +8,7 @@ from ruvera.protocol.frames import Counted, RetryAfter, Waiting
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open, limit_capacity
-from tests.simulation.test_amendment_scenarios import NEW_PUBLIC_KEY, submit_amendment
+from tests.simulation.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):

@@ -5,7 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import asdict, replace
 
-from ruvera.node.timing import FAILURE_DETECTION_S, QUIET_PERIOD_S
+from ruvera.node.timing import FAILURE_DETECTION_S
 from ruvera.serialization import encode
 from ruvera.simulator.schedule import compute_default_grace_s
 from tests.end_to_end.traces import create_load

@@ -4,17 +4,25 @@ import pytest
 
 from ruvera.election import entries
 from ruvera.node.coordinator.messages import AdoptionRequest
-from ruvera.node.coordinator.supervisor import CLUSTER_TIMEOUT_S
-from ruvera.node.lifecycle.leader_monitor import INTERVAL_S, MAX_FAILED_INTERVAL_COUNT
+from ruvera.node.lifecycle.leader_monitor import (
+    INTERVAL_S,
+    MAX_CLUSTER_AGE_S,
+    MAX_FAILED_INTERVAL_COUNT,
+)
 from ruvera.node.submission import sign_entry
+from tests.simulation.attack_scenarios import (
+    FIRST_LEADER,
+    ScriptedElection,
+    create_adoption,
+    create_empty_opening,
+    encode_signed_entry,
+)
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.test_malicious_servers import FIRST_LEADER
-from tests.simulation.test_scripted_attacks import ScriptedElection
 
 # The first interval is partial, and the election of the next leader takes a part of another.
 DEPOSITION_TIMEOUT_S = (MAX_FAILED_INTERVAL_COUNT + 2) * INTERVAL_S
-VOTER = 1023
+VOTER = 1000
 
 
 @pytest.fixture
@@ -28,22 +36,10 @@ def election():
         yield election
 
 
-def encode_signed_entry(election, entry):
-    return entries.encode_entry(sign_entry(election.context, entry))
-
-
 def wait_until_deposed(election, timeout_s):
     election.wait_until(
         lambda: election.find_leader() not in (None, FIRST_LEADER), timeout_s, "other leader"
     )
-
-
-def create_adoption(cluster_id):
-    return entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1)
-
-
-def create_empty_opening(cluster_id):
-    return entries.ClusterOpened(cluster_id, FIRST_LEADER, (), ())
 
 
 @pytest.mark.parametrize(
@@ -71,7 +67,7 @@ def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, 
 
 
 def test_leader_that_never_ends_one_cluster_is_deposed_although_the_others_succeed(election):
-    timeout_s = CLUSTER_TIMEOUT_S + DEPOSITION_TIMEOUT_S
+    timeout_s = MAX_CLUSTER_AGE_S + DEPOSITION_TIMEOUT_S
     opening = entries.ClusterOpened(bytes(32), FIRST_LEADER, (VOTER,), (FIRST_LEADER,))
     election.context.replica.submit(encode_signed_entry(election, opening))
     election.add_devices(round(1.5 * timeout_s), timeout_s)

@@ -1,34 +1,11 @@
 """A leader cannot block voting by keeping servers from being live."""
 
 import pytest
-from msgspec.structs import replace
 
-from ruvera.consensus.authentication import sign_append
-from ruvera.consensus.messages import Append
 from ruvera.node.lifecycle.live_list_monitor import NotLive
+from tests.simulation.attack_scenarios import FIRST_LEADER, ScriptedElection, falsify_rounds
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.test_malicious_servers import FIRST_LEADER
-from tests.simulation.test_scripted_attacks import ScriptedElection
-
-
-def falsify_rounds(election, list_live_servers):
-    """Send each follower `list_live_servers(follower)` in every round, or no round for None."""
-    attacker, key = election.attacker, election.context.identity.signing_key
-    broadcast = attacker.broadcast
-
-    def broadcast_false_round(receivers, message):
-        if not isinstance(message, Append):
-            broadcast(receivers, message)
-            return
-        for receiver in receivers:
-            if (servers := list_live_servers(receiver)) is not None:
-                append = replace(message, live_servers=tuple(servers))
-                broadcast([receiver], sign_append(election.manifest, key, append))
-
-    attacker.broadcast = broadcast_false_round
-    election.context.replica._leader.has_quorum = lambda: True
-
 
 LIVE_LISTS = {
     "only_the_leader": lambda _: [FIRST_LEADER],

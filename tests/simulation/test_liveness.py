@@ -17,7 +17,6 @@ def list_followers(election):
     return [host.index for host in election.world.hosts if host.index != election.find_leader()]
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("link", list(permutations(range(3), 2)), ids=str)
 def test_voters_get_receipts_although_one_direction_of_a_link_is_cut(election, link):
     sender, receiver = (list_followers(election)[rank] for rank in link)
@@ -26,7 +25,6 @@ def test_voters_get_receipts_although_one_direction_of_a_link_is_cut(election, l
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("server_count", [5, 9])
 def test_voters_get_receipts_although_followers_reach_only_the_leader(election):
     election.world.block_links(list_followers(election), list_followers(election))

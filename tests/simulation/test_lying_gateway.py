@@ -2,7 +2,6 @@
 
 import pytest
 from msgspec.structs import replace
-from tests.simulation.test_excuses import withhold_tickets
 
 from ruvera.protocol.frames import (
     Deal,
@@ -14,7 +13,7 @@ from ruvera.protocol.frames import (
 )
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+from tests.simulation.scenarios import add_voters, assert_counted, withhold_tickets
 
 GATEWAY = 2
 
@@ -31,12 +30,12 @@ def test_voters_keep_their_seats_after_an_invalid_roster_from_their_gateway(elec
     monkeypatch.setattr(DeviceSocket, "send_to_device", corrupt_roster)
     election.schedule_close(5)
     devices = add_voters(election, 10, region=GATEWAY) + add_voters(election, 10, region=1)
-    assert list_uncounted_voters(election, devices) == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize(
     "is_dropped",
-    [False, pytest.param(True, marks=expect_loss("K23: the member seems to have left"))],
+    [False, True],
 )
 def test_voters_whose_gateway_spoils_their_deals_are_counted(election, monkeypatch, is_dropped):
     deliver_to_server = DeviceSocket.deliver_to_server
@@ -50,14 +49,14 @@ def test_voters_whose_gateway_spoils_their_deals_are_counted(election, monkeypat
     monkeypatch.setattr(DeviceSocket, "deliver_to_server", spoil_deal)
     election.schedule_close(5)
     devices = add_voters(election, 3, region=GATEWAY) + add_voters(election, 17, region=1)
-    assert list_uncounted_voters(election, devices) == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize(
     "claims_queue",
-    [False, pytest.param(True, marks=expect_loss("K27: a device cannot check a claimed queue"))],
+    [False, True],
 )
-def test_voter_leaves_a_gateway_that_withholds_its_ticket(election, monkeypatch, claims_queue):
+def test_voter_whose_gateway_withholds_its_ticket_is_counted(election, monkeypatch, claims_queue):
     send_to_device = DeviceSocket.send_to_device
 
     def claim_queue(socket, data):
@@ -71,4 +70,4 @@ def test_voter_leaves_a_gateway_that_withholds_its_ticket(election, monkeypatch,
     election.world.run_for(60)
     add_voters(election, 32, region=1)
     election.world.run_for(30)
-    assert device.has_receipt
+    assert_counted(election, [device], timeout_s=0)

@@ -11,7 +11,6 @@ from ruvera.election.entries import (
     ClusterOpened,
     ConsensusEntry,
     Entry,
-    ExposureProved,
     GraceStarted,
     SubtotalCommitted,
     encode_entry,
@@ -19,32 +18,20 @@ from ruvera.election.entries import (
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
 from tests.simulation import random_attacks
+from tests.simulation.attack_scenarios import (
+    FIRST_LEADER,
+    FOLLOWER,
+    GRACE_S,
+    create_election,
+    start_steady_traffic,
+)
 from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
+from tests.simulation.scenarios import assert_counted
 from tests.simulation.violations import ViolationError
 from tests.support import malicious_server
 from tests.support.malicious_replica import Attack
 from tests.support.malicious_server import ServerAttack
-
-FIRST_LEADER = 1
-FOLLOWER = 0
-GRACE_S = 30
-
-
-def create_election(server, *attacks, server_count=5):
-    """Return an election with the malicious `server`. Only FIRST_LEADER campaigns at first."""
-    election = MaliciousElection(0, server_count, [server], attacks, GRACE_S)
-    world = election.world
-
-    def filter_message(sender, _receiver, message):
-        is_campaign = message.__struct_config__.tag == "ledger.pre_vote"
-        return not is_campaign or sender == FIRST_LEADER or bool(election.ledger.entries)
-
-    world.message_filters.append(filter_message)
-    world.run_until(lambda: election.ledger.entries, 10, poll_interval_s=0.001)
-    assert election.find_leader() == FIRST_LEADER
-    return election
 
 
 def run_attack(server, *attacks):
@@ -114,16 +101,13 @@ SCENARIOS = {
 
 
 @pytest.mark.parametrize("seed", range(12))
-@pytest.mark.parametrize("is_large_election", [False, True])
-def test_claims_hold_under_random_attacks(seed, monkeypatch, is_large_election):
+def test_claims_hold_under_random_attacks(seed, monkeypatch):
     def finish_and_record_counts(election, timeout_s):
         finish_election(election, timeout_s)
         counts.extend(election.get_state().counts)
 
     counts = []
     monkeypatch.setattr(random_attacks, "finish_election", finish_and_record_counts)
-    if is_large_election:
-        monkeypatch.setattr("ruvera.ledger.state.PROVED_BALLOT_COUNT", 0)
     with random_attacks.create_election(seed) as election:
         random_attacks.run_election(election)
         assert election.fault_names and sum(counts) >= random_attacks.MIN_BALLOT_COUNT
@@ -153,7 +137,7 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
         assert forged_tags >= election.world.hosts[2].runtime._handlers.keys()
         assert forged_types.issuperset(get_args(Entry))
 
-        expected_types = set(get_args(Entry)) - {*get_args(ConsensusEntry), ExposureProved}
+        expected_types = set(get_args(Entry)) - set(get_args(ConsensusEntry))
         # A forger lacks their signatures, so an honest leader refuses them before the ledger.
         inadmissible_types = {DepositsRecorded, *get_args(TrusteeEntry)}
         expected_types -= inadmissible_types
@@ -186,18 +170,9 @@ def test_split_after_the_result_stops_no_server_and_changes_no_result():
         assert all(host.program.context.state.counts == counts for host in hosts)
 
 
-def start_steady_traffic(election, duration_s):
-    """Return the devices of the first 20 s, after which one arrives a second for `duration_s`."""
-    election.wait_until_open()
-    devices = election.add_devices(40, 20)
-    election.world.run_for(20)
-    election.add_devices(duration_s, duration_s)
-    return devices
-
-
 def run_steady_traffic(election, duration_s):
-    """Require a receipt, from one cast, for the voters of the first 20 s of `duration_s`."""
-    wait_for_receipts(election, start_steady_traffic(election, duration_s))
+    """Require that one cast counts the voters of the first 20 s of `duration_s`."""
+    assert_counted(election, start_steady_traffic(election, duration_s))
 
 
 @pytest.mark.parametrize(
@@ -210,7 +185,7 @@ def run_steady_traffic(election, duration_s):
         ServerAttack.SEAT_TWICE,
     ],
 )
-def test_voters_get_receipts_despite_a_malicious_follower(attack):
+def test_voters_are_counted_despite_a_malicious_follower(attack):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         root = election.list_honest_nodes()[0].lobby._placement.get_root_lobby()
@@ -240,13 +215,7 @@ def test_leader_that_spoils_clusters_is_deposed():
         election.wait_for_devices(devices)
         election.world.run_until(lambda: leaders, timeout_s)
         assert leaders[0] not in (None, FIRST_LEADER)
-        # A seized cluster that has released is exposed, and this traffic may lack its companions.
-        uncounted = [device for device in devices if not device.has_receipt]
-        exposed_voters = election.list_voters_with_exposed_joins()
-        assert all(device.row.voter_index in exposed_voters for device in uncounted)
-        election.cast_again(uncounted)
-        election.add_devices(200, 20)
-        wait_for_receipts(election, devices)
+        assert_counted(election, devices)
 
 
 def test_successor_finishes_the_stalled_cluster_of_a_suspended_coordinator():

@@ -10,8 +10,9 @@ from ruvera.node.liveness import Pong
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROOT_TURN_S
-from tests.simulation.test_malicious_servers import FIRST_LEADER, create_election
-from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+from tests.independent.checks import list_uncounted_voters
+from tests.simulation.attack_scenarios import FIRST_LEADER, create_election
+from tests.simulation.scenarios import add_voters
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])

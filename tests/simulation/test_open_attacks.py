@@ -4,17 +4,13 @@ import pytest
 
 from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.entries import (
-    AbortRequested,
-    ClusterOpened,
-    ExposureProved,
-    KeyShareConfirmed,
-    encode_entry,
-)
-from ruvera.protocol.roster import build_roster, derive_cluster
-from ruvera.serialization import encode
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.test_malicious_servers import FIRST_LEADER, FOLLOWER, create_election
+from ruvera.election.entries import ClusterOpened, KeyShareConfirmed, encode_entry
+from ruvera.node.lobby.messages import StartCluster
+from tests.simulation.attack_scenarios import FIRST_LEADER, FOLLOWER, create_election, reserve_joins
+from tests.simulation.election import RESERVE_SIZE
+from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.observers import record_messages
+from tests.simulation.scenarios import assert_counted, reserve_voters
 from tests.support.ledgers import add_signature
 
 VOTER = 0
@@ -25,51 +21,25 @@ def parametrize_attack(reason):
     return pytest.mark.parametrize("is_attacked", [False, pytest.param(True, marks=mark)])
 
 
-def reserve_voters(election, voters):
-    """Let FOLLOWER open a cluster of `voters` that has no roster."""
-    opening = ClusterOpened(election.rng.randbytes(32), FOLLOWER, tuple(voters), ())
-    payload = encode_entry(add_signature(election.configuration, opening, FOLLOWER))
-    election.world.hosts[FOLLOWER].program.context.replica.submit(payload)
-    election.world.run_for(1)
-
-
-def reserve_joins(election, headers, requests_abort=True):
-    """Let FOLLOWER open and prove a cluster of the joins `headers`, but send them no roster."""
-    context = election.world.hosts[FOLLOWER].program.context
-    voters = tuple(header.voter_index for header in headers)
-    cluster_id = derive_cluster(election.manifest, bytes(32), headers).cluster_id
-    roster = encode(build_roster(context.electorate, bytes(32), headers))
-    opening = ClusterOpened(cluster_id, FOLLOWER, voters, ())
-    context.replica.submit(encode_entry(add_signature(election.configuration, opening, FOLLOWER)))
-    context.replica.submit(encode_entry(ExposureProved(cluster_id, voters, roster, b"")))
-    election.world.message_filters.append(
-        lambda sender, _, item: sender != FOLLOWER or getattr(item, "cluster_id", b"") != cluster_id
-    )
-    if requests_abort:
-        request = add_signature(
-            election.configuration, AbortRequested(cluster_id, FOLLOWER), FOLLOWER
-        )
-        context.replica.submit(encode_entry(request))
-
-
-@parametrize_attack("K18: the servers decrypt a tally of one cluster")
+@pytest.mark.parametrize("is_attacked", [False, True])
 def test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster(is_attacked):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(10, choice=1, rtt_ms=70))
+        wait_for_receipts(election, election.add_devices(12, choice=1, rtt_ms=70))
         election.schedule_close(5)
+        record_messages(election, StartCluster, lambda _: is_attacked)
         election.add_devices(20, choice=0, rtt_ms=70)
         election.world.run_for(1)
         if is_attacked:
             reserve_joins(
-                election, [item for item in election.privacy.joins if item.voter_index >= 10]
+                election, [item for item in election.privacy.joins if 12 <= item.voter_index < 32]
             )
-        election.wait_until(lambda: election.get_state().counts, 300, "result")
-        assert election.get_state().counts != (0, 10)
+        finish_election(election, timeout_s=300)
+        assert election.get_state().ballot_count == RESERVE_SIZE + 32
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])
-def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
+def test_chosen_voter_is_counted_in_steady_traffic(is_attacked):
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
         if is_attacked:
@@ -78,7 +48,7 @@ def test_chosen_voter_is_counted_within_a_minute_in_steady_traffic(is_attacked):
         for _ in range(3):
             election.add_devices(12, rtt_ms=70)
             election.world.run_for(20)
-        assert device.has_receipt
+        assert_counted(election, [device], timeout_s=0)
 
 
 def get_ledger_bytes(election):

@@ -6,14 +6,14 @@ import pytest
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.node.lobby.placement import Placement
+from tests.simulation.attack_scenarios import FOLLOWER, create_election
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.operators import Operators
-from tests.simulation.test_malicious_servers import FOLLOWER, create_election
-from tests.simulation.test_second_devices import add_second_devices, list_summed_sets
+from tests.simulation.scenarios import add_second_devices, assert_counted, list_summed_sets
 from tests.support.malicious_server import ServerAttack
 
 
-def test_second_devices_without_enough_companions_enter_no_sum_and_are_counted_later():
+def test_second_devices_of_stalled_clusters_enter_no_peer_sum_and_are_counted():
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         election.wait_until_open()
         with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
@@ -23,23 +23,12 @@ def test_second_devices_without_enough_companions_enter_no_sum_and_are_counted_l
         election.wait_until(lambda: not election.get_state().open_clusters, 200, "aborts")
         stalled_sets = list_summed_sets(election)
         voters = frozenset().union(*stalled_sets)
-        companions = election.add_devices(300, spread_s=30)
-        assert len(companions) < 4 * len(voters)
-        devices = add_second_devices(election, voters)
-        election.wait_for_devices(devices + companions, 301)
-        assert all(device.has_receipt for device in companions)
-        assert sum(device.has_receipt for device in devices) >= 60
-        uncounted_devices = [device for device in devices if not device.has_receipt]
-        assert {device.result.reason for device in uncounted_devices} == {"too_few_voters"}
-        uncounted_voters = {device.row.voter_index for device in uncounted_devices}
-        assert uncounted_voters.isdisjoint(
+        later_devices = election.add_devices(300, spread_s=30)
+        assert_counted(election, add_second_devices(election, voters) + later_devices)
+        assert len(voters) >= 60
+        assert voters.isdisjoint(
             frozenset().union(*list_summed_sets(election)[len(stalled_sets) :])
         )
-        companions += election.add_devices(6 * len(uncounted_voters), spread_s=30)
-        wait_for_receipts(election, add_second_devices(election, uncounted_voters) + companions)
-        assert election.get_state().ballot_count == len(companions) + len(voters)
-        for members in list_summed_sets(election)[len(stalled_sets) :]:
-            assert len(members - voters) >= 4 * len(members & voters)
 
 
 @pytest.mark.parametrize("has_honest_holder", [False, True])

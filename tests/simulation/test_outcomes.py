@@ -16,8 +16,7 @@ from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.test_amendment_scenarios import submit_amendment
-from tests.simulation.test_gateway_scenarios import select_follower
+from tests.simulation.scenarios import select_follower, submit_amendment
 from tests.support.elections import ELECTION_ID
 
 

@@ -8,8 +8,6 @@ from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.violations import ViolationError
 
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
-
 EXPECTED_VIOLATIONS = {
     "acknowledge_before_fsync": "P1: entry .* is durable only on servers",
     "commit_with_minority": "P1: entry .* is durable only on servers",

@@ -1,20 +1,17 @@
-"""A cluster that a recovery reopens may have a member whose revocation the recovery dropped."""
+"""A recovery aborts each open cluster, which may have a member whose revocation it dropped."""
 
 import pytest
 
-from ruvera.election.entries import ClusterAborted, encode_entry
+from ruvera.election.entries import encode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardReply
-from ruvera.node.coordinator.supervisor import report_blocked_amendment
 from ruvera.protocol.frames import Confirm, Deal, Release, decode_device_frame
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_entries, record_frames, record_messages
-from tests.simulation.test_recovery_scenarios import recover_quorum
+from tests.simulation.observers import record_frames, record_messages
+from tests.simulation.scenarios import assert_counted, recover_quorum
 from tests.support.ledgers import create_resumption
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
-    pytest.mark.usefixtures("proved_ballot_count"),
 ]
 
 
@@ -40,29 +37,28 @@ def resume_voting(election):
 
 
 @pytest.mark.parametrize("frame_type", [Deal, Confirm, Release])
-def test_open_cluster_is_counted_only_after_the_officer_resumes(election, frame_type):
+def test_members_of_an_open_cluster_are_counted_only_after_the_officer_resumes(
+    election, frame_type
+):
     devices = recover_with_open_cluster(election, frame_type)
     election.world.run_for(5)
     term = election.get_state().term
     election.world.run_for(200)
     assert election.get_state().term == term
     assert election.get_state().ballot_count == 0
-    assert election.get_state().is_free(0) == (frame_type is not Release)
+    assert election.get_state().is_free(0)
     resume_voting(election)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
 
 
 def test_released_cluster_is_aborted_so_that_the_officer_can_restore_amendments(election):
     recover_with_open_cluster(election, Release)
     election.world.run_for(5)
-    report_blocked_amendment(election.world.hosts[0].program.context, 0)
-    election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
     assert election.get_state().is_free(0)
     assert len(election.list_exposed_voters()) == 12
 
 
-def test_attesters_refuse_a_coordinator_that_does_not_wait_for_the_officer(election, monkeypatch):
+def test_coordinator_that_does_not_wait_for_the_officer_counts_nothing(election, monkeypatch):
     may_count_ballots = NodeContext.may_count_ballots.fget
 
     def is_allowed_or_coordinator(context):
@@ -71,7 +67,5 @@ def test_attesters_refuse_a_coordinator_that_does_not_wait_for_the_officer(elect
 
     monkeypatch.setattr(NodeContext, "may_count_ballots", property(is_allowed_or_coordinator))
     recover_with_open_cluster(election, Release)
-    releases = record_frames(election, Release)
     election.world.run_for(40)
-    assert releases
     assert election.get_state().ballot_count == 0

@@ -13,13 +13,10 @@ from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election import entries
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.serialization import encode
+from tests.simulation.attack_scenarios import FIRST_LEADER, ScriptedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.operators import Operators
-from tests.simulation.test_malicious_servers import FIRST_LEADER
-from tests.simulation.test_scripted_attacks import ScriptedElection
 from tests.support.malicious_archive import CertifiedBranch
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
 
 
 def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():

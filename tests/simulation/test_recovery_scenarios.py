@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
@@ -13,10 +12,9 @@ from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries
+from tests.simulation.scenarios import recover_quorum
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import create_resumption
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
 
 QUORUM = 5
 
@@ -26,15 +24,6 @@ def election():
     with SimulatedElection(seed=0, server_count=8) as election:
         election.wait_until_open()
         yield election
-
-
-def recover_quorum(election):
-    for host in election.world.hosts:
-        election.crash_server(host.index)
-    for host in election.world.hosts[:QUORUM]:
-        record_recovery_consent(host.disk, election.manifest)
-        host.start()
-    election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
 
 
 def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(election):

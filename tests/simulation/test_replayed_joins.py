@@ -4,36 +4,21 @@ from itertools import cycle
 
 import pytest
 from msgspec.structs import replace
-from ruvera.node.lobby.seating import MAX_ABSENCE_COUNT
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
-from ruvera.errors import VerificationError
+from ruvera.election.entries import ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.tickets import MAX_PENALTY_S, is_ticket_current, verify_ticket
 from ruvera.node.submission import sign_entry
 from ruvera.node.timing import ROOT_TURN_S
-from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
-from ruvera.protocol.frames import (
-    PresenceProof,
-    PresenceRequest,
-    Present,
-    Refused,
-    RetryAfter,
-    Roster,
-    Waiting,
-)
+from ruvera.protocol.frames import RetryAfter, Roster
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
 from ruvera.simulator.behaviors import BadSharesDevice
-from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice
 from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.test_last_roster import treat_as_real
-from tests.support.ledgers import add_signature, create_dissolve_proof
+from tests.simulation.scenarios import assert_counted, fail_reservations, send_hello
 
 VOTER = MALICIOUS_SERVER = 0
 
@@ -51,34 +36,16 @@ def create_ticket(election, gateway=MALICIOUS_SERVER):
     return Ticket(join, compute_join_id(election.manifest.digest, join.header), gateway, 70, 0)
 
 
-def send_hello(election, gateway, hello):
-    """Send `hello` on a connection that answers only heartbeats, and return its frames."""
-    received_frames = []
-
-    def answer_heartbeat(socket, frame):
-        received_frames.append(frame)
-        if isinstance(frame, Waiting) and frame.is_reply_required:
-            election.world.schedule(0, socket.deliver_to_server, encode(Present()))
-
-    DeviceSocket(election.world.hosts[gateway], answer_heartbeat).deliver_to_server(encode(hello))
-    return received_frames
-
-
 def verify_voter_is_counted(election, timeout_s):
     """Let the voter cast once, while another voter arrives every second."""
     election.world.run_for(0.5)
     devices = election.add_devices(1, region=2)
     election.add_devices(round(timeout_s), spread_s=timeout_s, region=3)
-    wait_for_receipts(election, devices, timeout_s=timeout_s)
-
-
-def get_root_pool(election):
-    root = election.list_honest_nodes()[0].placement.get_root_lobby()
-    return election.world.hosts[root].program.lobby._pool
+    assert_counted(election, devices, timeout_s=timeout_s)
 
 
 @pytest.mark.parametrize("mode", ["present", "silent", "withdrawn", "other_gateways"])
-def test_replayed_ticket_does_not_keep_the_voter_from_a_seat(election, mode):
+def test_replayed_ticket_does_not_cost_the_vote(election, mode):
     ticket = replace(create_ticket(election), is_silent=mode != "present")
     runtime = election.world.hosts[MALICIOUS_SERVER].runtime
 
@@ -91,22 +58,21 @@ def test_replayed_ticket_does_not_keep_the_voter_from_a_seat(election, mode):
             runtime.send(root, WithdrawTicket(VOTER, ticket.join_id))
 
     call_periodically(runtime, 0.02, replay_ticket)
-    # A replay that claims a present device wins half of the draws. The others must cost no roster.
-    verify_voter_is_counted(election, timeout_s=CAST_TIMEOUT_S if mode == "present" else 60)
+    verify_voter_is_counted(election, timeout_s=60)
 
 
-def test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket(election, monkeypatch):
+def test_replay_through_the_gateways_own_lobby_does_not_cost_the_vote(election, monkeypatch):
     monkeypatch.setattr(Placement, "select_root", lambda *_: 4)
     election.world.run_for(ROOT_TURN_S)
     devices = election.add_devices(12, region=2, rtt_ms=70)
     election.world.run_for(1)
     replay = SubmitTickets((create_ticket(election, gateway=2),))
     election.world.hosts[MALICIOUS_SERVER].runtime.send(2, replay)
-    wait_for_receipts(election, devices, timeout_s=30)
+    assert_counted(election, devices, timeout_s=30)
 
 
 @pytest.mark.parametrize("join_count", [1, 3])
-def test_replayed_hello_does_not_keep_the_voter_from_a_seat(election, join_count):
+def test_replayed_hello_does_not_cost_the_vote(election, join_count):
     hellos = [election.create_hello(VOTER, gateway=MALICIOUS_SERVER) for _ in range(join_count)]
 
     def replay_hellos():
@@ -116,7 +82,7 @@ def test_replayed_hello_does_not_keep_the_voter_from_a_seat(election, join_count
         election.world.schedule(1, replay_hellos)
 
     replay_hellos()
-    verify_voter_is_counted(election, timeout_s=CAST_TIMEOUT_S)
+    verify_voter_is_counted(election, timeout_s=60)
 
 
 @pytest.mark.parametrize("signature", [None, b"", bytes(64)], ids=["other", "empty", "zero"])
@@ -141,7 +107,7 @@ def test_invalid_rosters_for_a_known_join_do_not_follow_the_voter(election):
     runtime = election.world.hosts[MALICIOUS_SERVER].runtime
     call_periodically(runtime, 0.02, lambda: runtime.broadcast(range(5), request))
     election.add_devices(60, spread_s=60, region=3)
-    wait_for_receipts(election, [device], timeout_s=60)
+    assert_counted(election, [device], timeout_s=60)
 
 
 def verify_voter_is_counted_in_traffic(election):
@@ -149,7 +115,7 @@ def verify_voter_is_counted_in_traffic(election):
     for index in range(1, 1000):
         election.add_devices(1, voter_index=index, arrival_s=election.world.now_s + index / 3)
     election.world.run_for(60)
-    wait_for_receipts(election, election.add_devices(1, voter_index=VOTER, region=2), timeout_s=60)
+    assert_counted(election, election.add_devices(1, voter_index=VOTER, region=2), timeout_s=60)
 
 
 def test_coordinator_cannot_keep_reserving_a_voter(election, monkeypatch):
@@ -169,120 +135,46 @@ def test_coordinator_cannot_keep_reserving_a_voter(election, monkeypatch):
 
 
 def test_lobby_cannot_keep_adding_an_old_join_to_its_rosters(election, monkeypatch):
-    def add_replay(nonce, tickets, *arguments):
+    def add_replay(nonce, tickets, **fields):
         is_seated = any(item.voter_index == VOTER for item in tickets)
-        return StartCluster(nonce, tickets if is_seated else (*tickets, replay), *arguments)
+        return StartCluster(nonce, tickets if is_seated else (*tickets, replay), **fields)
 
     replay = create_ticket(election)
-    monkeypatch.setattr("ruvera.node.lobby.roster_sender.StartCluster", add_replay)
+    monkeypatch.setattr("ruvera.node.lobby.lobby.StartCluster", add_replay)
     verify_voter_is_counted_in_traffic(election)
 
 
-def fail_reservation(election):
-    """Commit a dissolved cluster that reserves the voter, and return the voter's challenge."""
-    cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
-    opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, (VOTER,), ())
-    for entry in (
-        add_signature(election.configuration, opening, MALICIOUS_SERVER),
-        ClusterAborted(cluster_id, proof),
-    ):
-        election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
-        election.world.run_for(1)
-    return election.get_state().failed_reservations.get_challenge(VOTER)
-
-
-def test_presence_proof_holds_for_one_gateway_and_one_reservation(election):
-    assert fail_reservation(election) is None
-    challenge = fail_reservation(election)
-    election.add_devices(1, region=2)
-    election.world.run_for(2)
-    pool = get_root_pool(election)
-    ticket = pool.voters.pop(VOTER).ticket
-    assert ticket.presence.challenge == challenge
-    with pytest.raises(VerificationError):
-        verify_ticket(pool._context, replace(ticket, gateway=MALICIOUS_SERVER))
-    state = election.get_state().create_copy()
-    assert is_ticket_current(state, ticket)
-    state.failed_reservations.add_failures(ClusterOpened(bytes(32), 1, (), ()), [VOTER], 1)
-    assert not is_ticket_current(state, ticket)
-
-
-def invent_cluster(election, voters, absent_voters=(), reported_voters=()):
-    """Open and dissolve a cluster of `voters` in one commit, so no lobby sees them reserved."""
-    cluster_id, proof = create_dissolve_proof(election.manifest, 10, 10, election.rng)
-    treat_as_real(election, cluster_id)
-    opening = ClusterOpened(cluster_id, MALICIOUS_SERVER, voters, ())
-    replica = election.list_honest_nodes()[0].context.replica
-    replica.submit(encode_entry(add_signature(election.configuration, opening, MALICIOUS_SERVER)))
-    replica.submit(encode_entry(ClusterAborted(cluster_id, proof, absent_voters, reported_voters)))
-    election.world.run_for(1)
-
-
-def test_waiting_voter_is_seated_with_its_current_presence_proof(election):
-    invent_cluster(election, (VOTER,))
+def test_waiting_voter_is_counted_after_invented_clusters(election):
+    fail_reservations(election, (VOTER,), [MALICIOUS_SERVER])
     devices = election.add_devices(1, region=2)
     election.world.run_for(2)
-    invent_cluster(election, (VOTER,))
+    fail_reservations(election, (VOTER,), [MALICIOUS_SERVER])
     devices += election.add_devices(12, region=3)
-    wait_for_receipts(election, devices, timeout_s=30)
+    assert_counted(election, devices, timeout_s=30)
 
 
-def test_dissolve_restarts_only_the_penalty_of_the_reported_dealer(election, monkeypatch):
+def test_voter_is_counted_after_invented_clusters_and_an_invalid_dealer(election, monkeypatch):
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
     # A cluster with few victims finishes without a dissolve.
     monkeypatch.setattr(BadSharesDevice, "_draw_victim_count", lambda _, max_count: max_count)
-    voters = (VOTER, VOTER + 1)
-    for _ in range(MAX_ABSENCE_COUNT):
-        invent_cluster(election, voters, absent_voters=voters, reported_voters=voters)
+    fail_reservations(election, (VOTER, VOTER + 1), [MALICIOUS_SERVER] * 2)
     devices = election.add_devices(1, region=2)
     election.add_devices(1, region=2, behavior="bad_shares")
-    election.world.run_for(MAX_PENALTY_S + 1)
-    devices += election.add_devices(12, region=3)
-    abort_count = election.get_state().abort_count
-    election.wait_until(lambda: election.get_state().abort_count > abort_count, 150, "dissolve")
-    election.world.run_for(2)
-    invent_cluster(election, (VOTER,), reported_voters=(VOTER,))
-    assert election.get_state().get_report_count(VOTER) == MAX_ABSENCE_COUNT + 1
-    wait_for_receipts(election, devices, timeout_s=60)
+    election.world.run_for(121)
+    assert_counted(election, devices + election.add_devices(12, region=3), timeout_s=60)
 
 
-def test_gateway_sends_no_ticket_without_a_valid_presence_proof(election):
-    *_, challenge = [fail_reservation(election) for _ in range(2)]
-    device = RawDevice(election, 1, election.create_hello(VOTER))
-    election.world.run_for(5)
-    assert device.received.count(PresenceRequest(challenge)) == 1
-    device.send_frame(PresenceProof(challenge, bytes(64)))
-    election.world.run_for(1)
-    assert isinstance(device.received[-1], Refused) and not get_root_pool(election).voters
-
-
-def test_lobby_ignores_a_replay_after_two_failed_reservations(election):
-    for expected_voters in ({VOTER}, set()):
-        fail_reservation(election)
-        pool = get_root_pool(election)
-        pool.add_ticket(MALICIOUS_SERVER, create_ticket(election), 0)
-        assert pool.voters.keys() == expected_voters
-
-
-def test_lobby_avoids_a_coordinator_that_cannot_reserve_a_member(election):
+def test_voter_is_counted_in_the_region_of_the_coordinator_that_failed_it(election):
     for _ in range(2):
-        fail_reservation(election)
-    # Of the two servers in this region, only the barred one is left.
+        fail_reservations(election, (VOTER,), [MALICIOUS_SERVER])
+    # Of the two servers in this region, only the malicious one is left.
     election.crash_server(4)
     election.world.run_for(30)
     wait_for_receipts(election, election.add_devices(12, region=0, rtt_ms=70), timeout_s=15)
 
 
-@pytest.mark.parametrize("barred", [{4}, {2, 3, 4}, {1, 2, 3, 4}])
-def test_accomplices_cannot_steer_each_roster_to_a_malicious_coordinator(election, barred):
-    """Servers 0 and 4 share a region. A dropped roster raises no failure score."""
-    placement = election.world.hosts[1].program.placement
-    coordinators = [placement.select_coordinator([4], barred) for _ in range(200)]
-    assert coordinators.count(MALICIOUS_SERVER) < 100
-
-
 @pytest.mark.parametrize("is_opening_rejected", [False, True])
-def test_lobby_avoids_the_coordinator_that_drops_its_rosters(is_opening_rejected):
+def test_voters_of_a_coordinator_that_drops_its_rosters_are_counted(is_opening_rejected):
     """Server 3 is alone in its region, so its voters' rosters would all be its own."""
     with MaliciousElection(0, 5, [3], ()) as election:
         election.wait_until_open()
@@ -298,38 +190,4 @@ def test_lobby_avoids_the_coordinator_that_drops_its_rosters(is_opening_rejected
             return False
 
         world.message_filters.append(drop_roster)
-        wait_for_receipts(election, election.add_devices(40, region=3, rtt_ms=70), timeout_s=40)
-
-
-def test_refreshed_tickets_of_two_gateways_are_selected_at_random(election):
-    pool, own_ticket, replayed = (
-        get_root_pool(election),
-        create_ticket(election, gateway=1),
-        create_ticket(election),
-    )
-    gateways = []
-    for _ in range(100):
-        pool.voters.clear()
-        for now_s, ticket in enumerate([own_ticket, replayed, own_ticket, *10 * [replayed]]):
-            pool.add_ticket(ticket.gateway, ticket, now_s)
-        gateways.append(pool.voters[VOTER].ticket.gateway)
-    assert 35 <= gateways.count(1) <= 65
-
-
-def test_silent_ticket_loses_its_rank(election):
-    pool, tickets = get_root_pool(election), [create_ticket(election, index) for index in (0, 1)]
-    for now_s, ticket in enumerate(3 * tickets):
-        pool.add_ticket(ticket.gateway, ticket, now_s)
-    selected = pool.voters[VOTER].ticket
-    pool.add_ticket(selected.gateway, replace(selected, is_silent=True), 6)
-    assert pool.voters[VOTER].ticket.gateway == 1 - selected.gateway
-
-
-def test_penalty_expires_only_in_the_root(election):
-    root_pool = get_root_pool(election)
-    for node in election.world.list_programs():
-        pool = node.lobby._pool
-        pool.add_ticket(MALICIOUS_SERVER, create_ticket(election), 0)
-        pool.voters[VOTER].absence_count = 3
-        pool.expire_penalties(MAX_PENALTY_S)
-        assert pool.voters[VOTER].is_reliable == (pool is root_pool)
+        assert_counted(election, election.add_devices(40, region=3, rtt_ms=70), timeout_s=40)

@@ -5,12 +5,13 @@ import pytest
 from ruvera.election.entries import ClusterAborted
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.lifecycle.aborts import MIN_ABORT_AGE_S
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
 from ruvera.runtime import Table
 from ruvera.serialization import encode
-from tests.simulation.device_network import DeviceNetwork
+from tests.simulation.election import RESERVE_SIZE
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import (
     list_entries,
@@ -19,67 +20,51 @@ from tests.simulation.observers import (
     record_messages,
 )
 from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.violations import ViolationError
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
-
-EXPECT_LATER_ABORT = pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="K1: an abort after 30 s strands returning members"
-)
-
-
-@pytest.fixture
-def network(election, monkeypatch):
-    return DeviceNetwork(election, monkeypatch)
+from tests.simulation.scenarios import assert_counted
 
 
 @pytest.mark.parametrize(
     ("offline_count", "offline_s", "close_delay_s"),
     [(5, 12, 3600), (12, 22, 1), (12, 45, 1), (5, 100, 1), (5, 100, 3600)],
 )
-def test_members_who_missed_the_roster_get_it_when_they_return(
+def test_members_who_missed_the_roster_are_counted(
     election, network, offline_count, offline_s, close_delay_s
 ):
     election.schedule_close(close_delay_s)
     devices = election.add_devices(12, rtt_ms=70)
     network.disconnect_devices(devices[:offline_count], offline_s, Roster)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
+    assert offline_s > MIN_ABORT_AGE_S or election.list_exposed_voters() == []
 
 
 @pytest.mark.parametrize("frame_type", [Proposal, Certificate])
-def test_stalled_cluster_waits_for_its_members_while_no_companion_waits(
-    election, network, frame_type
-):
+def test_members_of_a_stalled_last_cluster_are_counted(election, network, frame_type):
     election.schedule_close(1)
     devices = election.add_devices(12, rtt_ms=70)
     network.disconnect_devices(devices[:5], 80, frame_type)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize("close_delay_s", [10, 3600])
 @pytest.mark.parametrize("frame_type", [Roster, Certificate])
-def test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few(
+def test_members_of_a_stalled_cluster_and_later_voters_are_counted(
     election, network, frame_type, close_delay_s
 ):
     election.schedule_close(close_delay_s)
     network.disconnect_devices(election.add_devices(16, rtt_ms=70), 80, frame_type)
     election.world.run_for(1)
     election.add_devices(29, rtt_ms=70)
-    wait_for_receipts(election, election.devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, election.devices)
 
 
-def test_stalled_cluster_waits_for_its_members_after_a_burst(election, network):
+def test_members_of_a_stalled_cluster_are_counted_after_a_burst(election, network):
     network.disconnect_devices(election.add_devices(16, rtt_ms=70), 40, Certificate)
     election.world.run_for(1)
     election.add_devices(80, spread_s=4, rtt_ms=70)
-    wait_for_receipts(election, election.devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, election.devices)
 
 
-def test_stalled_cluster_is_aborted_early_if_its_companions_suffice(election, network):
+def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(election, network):
     election.schedule_close(15)
     network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Roster)
     election.world.run_for(1)
@@ -87,34 +72,28 @@ def test_stalled_cluster_is_aborted_early_if_its_companions_suffice(election, ne
     election.world.run_for(8)
     election.add_devices(68, rtt_ms=70)
     election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
-    wait_for_receipts(election, election.devices[9:])
+    assert_counted(election, election.devices[9:])
 
 
 @pytest.mark.parametrize(
-    ("voter_count", "close_delay_s", "grace_s", "expected_s"),
-    [
-        pytest.param(32, 1, 300, 30, marks=EXPECT_LATER_ABORT),
-        (32, 1, 300, 170),
-        (32, 1, 60, 30),
-        (32, 1, 200, 105),
-        (20, 1, 300, 170),
-        (20, 3600, 300, 170),
-    ],
+    ("voter_count", "close_delay_s", "grace_s"),
+    [(32, 1, 300), (32, 1, 60), (32, 1, 200), (20, 1, 300), (20, 3600, 300)],
 )
 def test_cluster_whose_members_never_return_is_aborted(
-    election, network, voter_count, close_delay_s, expected_s
+    election, network, voter_count, close_delay_s
 ):
-    """A change of leader can postpone the consent to an abort by 20 s."""
     election.schedule_close(close_delay_s)
     network.disconnect_devices(election.add_devices(voter_count, rtt_ms=70), 1000, Roster)
     election.wait_until(lambda: list_roster_sizes(election), 30, "cluster")
-    election.wait_until(lambda: list_entries(election, ClusterAborted), expected_s + 3, "abort")
+    election.wait_until(
+        lambda: list_entries(election, ClusterAborted), MIN_ABORT_AGE_S + 3, "abort"
+    )
     assert len(election.list_exposed_voters()) == 20
 
 
 @pytest.mark.parametrize("outage_s", [1, 130])
 @pytest.mark.parametrize("last_frame_type", [Roster, Deal], ids=["unopened", "opened"])
-def test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_servers(
+def test_members_of_a_partly_sent_roster_are_counted_after_the_crash_of_all_servers(
     election, network, last_frame_type, outage_s
 ):
     devices = election.add_devices(20, rtt_ms=400)
@@ -124,12 +103,11 @@ def test_roster_that_reached_half_of_its_members_outlasts_the_crash_of_all_serve
     start_outage(election, "power_loss")
     election.world.run_for(outage_s)
     end_outage(election)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize("condition", ["heavy_traffic", "lost_coordinator"])
-def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, condition):
+def test_members_of_a_lost_roster_are_counted(election, network, monkeypatch, condition):
     devices = election.add_devices(20, rtt_ms=400)
     network.disconnect_devices(devices[:10], 0.5, Roster)
     starts, deals = record_messages(election, StartCluster), record_frames(election, Deal)
@@ -144,12 +122,11 @@ def test_partly_sent_roster_is_on_two_disks(election, network, monkeypatch, cond
     if condition == "lost_coordinator":
         [(_, coordinator, _)] = starts
         election.crash_server(coordinator)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize("close_delay_s", [1, 3600])
-def test_adopted_cluster_waits_for_the_members_who_missed_its_roster(
+def test_members_who_missed_the_roster_of_an_adopted_cluster_are_counted(
     election, network, close_delay_s
 ):
     election.schedule_close(close_delay_s)
@@ -159,8 +136,7 @@ def test_adopted_cluster_waits_for_the_members_who_missed_its_roster(
     election.world.run_until(lambda: rosters, 30, poll_interval_s=0.001)
     start_outage(election, "power_loss")
     end_outage(election)
-    wait_for_receipts(election, devices)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices)
 
 
 def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(election, network):
@@ -183,27 +159,25 @@ def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(electio
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K137: the abort comes too late")
 @pytest.mark.parametrize("grace_s", [120])
-def test_companions_in_the_last_two_seconds_of_the_grace_join_the_survivors(election, network):
+def test_survivors_and_voters_of_the_last_two_seconds_of_the_grace_are_counted(election, network):
     election.schedule_close(5)
     devices = election.add_devices(16, rtt_ms=70)
     network.disconnect_devices(devices[:10], 1000, Certificate)
     election.world.run_for(5 + 120 - 2)
-    wait_for_receipts(election, election.add_devices(30, rtt_ms=70, clock_offset_s=-200))
-    election.wait_for_devices(devices[10:])
-    assert all(device.has_receipt for device in devices[10:])
+    late_devices = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
+    assert_counted(election, devices[10:] + late_devices)
 
 
 @pytest.mark.parametrize("grace_s", [120])
-def test_members_who_return_in_the_last_two_seconds_of_the_grace_finish_their_cluster(election):
+def test_members_who_return_in_the_last_two_seconds_of_the_grace_are_counted(election):
     election.schedule_close(5)
     absent_devices = election.add_devices(10, rtt_ms=70, vanish_at=5 / 8)
     election.add_devices(6, rtt_ms=70)
     election.world.run_for(5 + 120 - 2)
     election.cast_again(absent_devices)
-    wait_for_receipts(election, election.devices)
-    assert election.get_state().ballot_count == 16
+    assert_counted(election, election.devices)
+    assert election.get_state().ballot_count == RESERVE_SIZE + 16
 
 
 def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
@@ -216,61 +190,61 @@ def test_frame_that_a_peer_calls_a_roster_reaches_no_disk(election):
 
 
 @pytest.mark.parametrize("grace_s", [120])
-def test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members(election, network):
+def test_survivors_and_voters_of_the_last_seconds_of_the_grace_are_counted(election, network):
     election.schedule_close(5)
     devices = election.add_devices(16, rtt_ms=70)
     network.disconnect_devices(devices[:10], 1000, Certificate)
     election.world.run_for(5 + 120 - 4.5)
-    companions = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
-    wait_for_receipts(election, devices[10:] + companions)
+    later_devices = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
+    assert_counted(election, devices[10:] + later_devices)
 
 
 def test_suspensions_after_a_stalled_cluster_stop_no_later_voter(election, network):
     network.disconnect_devices(election.add_devices(20, rtt_ms=70), 1000, Roster)
     election.wait_until(lambda: election.get_state().suspended_servers, 200, "suspension")
     election.crash_server(min(set(range(5)) - election.get_state().suspended_servers))
-    wait_for_receipts(election, election.add_devices(45, rtt_ms=70), timeout_s=40)
+    assert_counted(election, election.add_devices(45, rtt_ms=70), timeout_s=40)
 
 
 @pytest.mark.parametrize("spread_s", [1, 20])
-def test_survivors_join_companions_who_arrive_long_before_the_close(election, network, spread_s):
+def test_survivors_and_voters_long_before_the_close_are_counted(election, network, spread_s):
     network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
     survivors = election.add_devices(11, rtt_ms=70)
     election.world.run_for(70)
-    wait_for_receipts(election, survivors + election.add_devices(50, spread_s, rtt_ms=70))
+    assert_counted(election, survivors + election.add_devices(50, spread_s, rtt_ms=70))
 
 
-def test_stalled_cluster_is_aborted_before_the_casts_of_its_survivors_expire(election, network):
+def test_old_casts_of_a_stalled_cluster_are_counted(election, network):
     election.schedule_close(160)
     survivors = election.add_devices(9, rtt_ms=70)
     election.world.run_for(150)
     survivors += election.add_devices(2, rtt_ms=70)
     network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
     election.world.run_for(70)
-    companions = election.add_devices(60, rtt_ms=70, clock_offset_s=-200)
-    wait_for_receipts(election, survivors + companions)
+    later_devices = election.add_devices(60, rtt_ms=70, clock_offset_s=-200)
+    assert_counted(election, survivors + later_devices)
 
 
 @pytest.mark.parametrize("close_delay_s", [10, 100, 150])
-def test_stalled_cluster_of_held_casts_waits_for_its_members(election, network, close_delay_s):
+def test_old_casts_and_returning_members_of_a_stalled_cluster_are_counted(
+    election, network, close_delay_s
+):
     election.schedule_close(close_delay_s)
     election.add_devices(9, rtt_ms=70)
     election.world.run_for(close_delay_s - 5)
     network.disconnect_devices(election.add_devices(11, rtt_ms=70)[:9], 80, Certificate)
     election.world.run_for(45)
     election.add_devices(12, rtt_ms=70, clock_offset_s=-200)
-    wait_for_receipts(election, election.devices)
+    assert_counted(election, election.devices)
 
 
-def test_successor_aborts_a_cluster_before_the_casts_of_its_survivors_expire(election, network):
+def test_old_casts_of_a_stalled_cluster_are_counted_long_before_the_close(election, network):
     survivors = election.add_devices(9, rtt_ms=70)
     election.world.run_for(150)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("ruvera.node.lobby.rule.MAX_TICKET_HOLD_S", 5)
-        survivors += election.add_devices(2, rtt_ms=70)
-        network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
-        election.world.run_for(30)
-    wait_for_receipts(election, survivors + election.add_devices(50, rtt_ms=70))
+    survivors += election.add_devices(2, rtt_ms=70)
+    network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
+    election.world.run_for(30)
+    assert_counted(election, survivors + election.add_devices(50, rtt_ms=70))
 
 
 @pytest.mark.parametrize(
@@ -279,30 +253,26 @@ def test_successor_aborts_a_cluster_before_the_casts_of_its_survivors_expire(ele
 def test_members_who_return_after_a_minute_of_the_grace_are_counted(
     election, network, offline_count, frame_type, waiting_count
 ):
-    """Until their return, these equal the dropouts of the cases with EXPECT_LATER_ABORT."""
     election.schedule_close(1)
     network.disconnect_devices(election.add_devices(20, rtt_ms=70)[:offline_count], 60, frame_type)
     election.world.run_for(1)
     election.add_devices(waiting_count, rtt_ms=70, clock_offset_s=-200)
-    wait_for_receipts(election, election.devices)
+    assert_counted(election, election.devices)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="K1: the companions are seated after the abort"
-)
-def test_members_who_return_after_an_abort_with_enough_companions_are_counted(election, network):
+def test_members_who_return_after_an_abort_are_counted(election, network):
     network.disconnect_devices(election.add_devices(20, rtt_ms=70)[:9], 130, Certificate)
     election.world.run_for(30)
     election.add_devices(80, rtt_ms=70)
-    wait_for_receipts(election, election.devices)
+    assert_counted(election, election.devices)
 
 
-def test_restarted_root_keeps_the_companions_of_a_stalled_cluster(election, network):
+def test_survivors_are_counted_after_a_restart_of_all_servers(election, network):
     network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
     survivors = election.add_devices(11, rtt_ms=70)
     election.world.run_for(40)
-    companions = election.add_devices(60, rtt_ms=70)
+    later_devices = election.add_devices(60, rtt_ms=70)
     election.world.run_for(10)
     start_outage(election, "power_loss")
     end_outage(election)
-    wait_for_receipts(election, survivors + companions)
+    assert_counted(election, survivors + later_devices)

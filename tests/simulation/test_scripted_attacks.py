@@ -6,116 +6,25 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.messages import PreVoteRequest
-from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.credentials import generate_credential
-from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
 from ruvera.serialization import encode
+from tests.simulation.attack_scenarios import FIRST_LEADER, GRACE_S, ScriptedElection
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import list_entries
 from tests.simulation.operators import Operators
-from tests.simulation.test_amendment_scenarios import submit_amendment
-from tests.simulation.test_malicious_servers import FIRST_LEADER, GRACE_S
+from tests.simulation.scenarios import submit_amendment
 from tests.simulation.violations import ViolationError
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import corrupt_key_share
-from tests.support.malicious_branches import MALFORMED_VERDICT
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
 
 ACCEPTED_VERDICT = entries.encode_verdict(entries.Verdict())
 RESULT_TIMEOUT_S = 300
-
-
-class ScriptedElection(MaliciousElection):
-    """FIRST_LEADER leads first. The malicious servers follow the protocol until a test acts."""
-
-    def __init__(self, server_count=5, malicious_servers=(FIRST_LEADER,)):
-        super().__init__(0, server_count, malicious_servers, (), GRACE_S)
-
-        def filter_campaign(sender, _receiver, message):
-            is_campaign = message.__struct_config__.tag == "ledger.pre_vote"
-            return not is_campaign or sender == FIRST_LEADER or bool(self.ledger.entries)
-
-        self.world.message_filters.append(filter_campaign)
-        self.world.run_until(lambda: self.ledger.entries, 10, poll_interval_s=0.001)
-        self.attacker = self.attackers[FIRST_LEADER]
-        self.leader, self.context = self.attacker.leader, self.attacker.node.context
-        self.peers = [index for index in range(server_count) if index != FIRST_LEADER]
-        self.branches = self.coalition.archive.branches
-
-    def withhold_entries(self, *entry_types):
-        """Let the production leader ignore `entry_types`. Return their first payloads, by type."""
-        leader, payloads = self.context.replica._leader, {}
-        enqueue_payload = leader.enqueue_payload
-
-        def filter_payload(sender, payload):
-            entry = entries.try_decode_entry(payload)
-            if isinstance(entry, entry_types):
-                payloads.setdefault(type(entry), payload)
-            else:
-                enqueue_payload(sender, payload)
-
-        leader.enqueue_payload = filter_payload
-        return payloads
-
-    def withhold_subtotal(self, **columns):
-        """Return the first cluster's subtotal, which the leader has kept out of the ledger."""
-        payloads = self.withhold_entries(entries.SubtotalCommitted)
-        self.add_devices(22, region=3, **columns)
-        self.world.run_until(lambda: payloads, 60)
-        return payloads[entries.SubtotalCommitted]
-
-    def run_steps(self, steps):
-        """Run one step of the malicious leader, and return its result."""
-        while True:
-            try:
-                self.world.run_for(next(steps))
-            except StopIteration as stop:
-                return stop.value
-
-    def run_round(self, proposer, payloads=(), receivers=None):
-        proposer.branch.append_payloads(self.manifest, payloads)
-        return self.run_steps(self.leader.run_round(proposer, receivers or self.peers))
-
-    def splice_pairs(self, proposer, pairs, receivers=None):
-        """Append `pairs` so that followers must fetch them. Return whether a quorum signs."""
-        proposer.branch.append_pairs(pairs)
-        proposer.sent_size = proposer.branch.size
-        proposer.branch.append_pairs([(b"after the splice", MALFORMED_VERDICT)])
-        return self.run_steps(self.leader.run_round(proposer, receivers or self.peers))
-
-    def sign_reassignment(self, subtotal):
-        cluster_id = entries.decode_entry(subtotal).subtotal.cluster_id
-        entry = entries.ClusterReassigned(cluster_id, FIRST_LEADER, 1)
-        return entries.encode_entry(sign_entry(self.context, entry))
-
-    def consent_to_recovery(self, operators):
-        """Wait until the honest servers would vote in a recovery, and let none of them lead it."""
-
-        def filter_campaign(_sender, _receiver, message):
-            return not isinstance(message, PreVoteRequest)
-
-        operators.recover_ledger()
-        self.world.message_filters.append(filter_campaign)
-        self.world.run_for(COLD_START_DELAY_S + 0.1)
-        self.world.message_filters.remove(filter_campaign)
-
-    def finish_voting(self):
-        """Let more voters cast, and require one exact result of the devices' own choices."""
-        self.leader.hand_back()
-        self.add_devices(30, region=2, choice=0, vote_again_after_s=5)
-        self.world.run_for(60)
-        finish_election(self, RESULT_TIMEOUT_S)
-        self.ledger.check_certificates(self.branches)
-        assert self.get_state().ballot_count >= 30
 
 
 def create_padding(count):

@@ -1,23 +1,21 @@
 """A server's further rosters for seated joins do not disturb their cluster."""
 
-import pytest
-
 from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
 from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_roster_sizes, record_frames
-from tests.simulation.test_unavoidable_losses import add_waiting_voters
-
-pytestmark = pytest.mark.usefixtures("proved_ballot_count")
+from tests.simulation.observers import list_roster_sizes, record_frames, record_messages
 
 
 def test_one_server_gets_at_most_one_decline_from_a_device(election):
-    tickets = add_waiting_voters(election, 12)
+    starts = record_messages(election, StartCluster)
+    election.add_devices(12, rtt_ms=70)
     requests = record_frames(election, frames.DeclineRequest)
     deals = record_frames(election, frames.Deal)
     election.world.run_until(lambda: len(deals) == 12, 30, poll_interval_s=0.001)
+    tickets = starts[0][2].tickets
     headers, host = [ticket.join.header for ticket in tickets], election.world.hosts[0]
     join_ids = tuple(ticket.join_id for ticket in tickets)
     for _ in range(5):

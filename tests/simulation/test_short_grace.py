@@ -7,8 +7,7 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import RetryAfter
 from ruvera.serialization import encode
 from tests.simulation.observers import record_messages
-from tests.simulation.test_slow_device_storage import SlowStore
-from tests.simulation.test_unavoidable_losses import add_voters, expect_loss, list_uncounted_voters
+from tests.simulation.scenarios import SlowStore, add_voters, assert_counted
 
 
 def wait_for_roster(election):
@@ -19,21 +18,21 @@ def wait_for_roster(election):
 
 @pytest.mark.parametrize(
     "grace_s",
-    [300, pytest.param(30, marks=expect_loss("K253: a second roster would risk the others"))],
+    [300, 30],
 )
 def test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one(election):
     election.schedule_close(5)
     devices = add_voters(election, 15)
-    election.world.run_for(2)
+    election.world.run_for(0.5)
     seated_devices = add_voters(election, 1, voter_index=0)
     wait_for_roster(election)
     election.silence_devices(seated_devices)
-    assert list_uncounted_voters(election, devices) == []
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize(
     ("grace_s", "dealer_count"),
-    [(300, 1), (30, 0), pytest.param(30, 1, marks=expect_loss("K263: no second roster fits"))],
+    [(300, 1), (30, 0), (30, 1)],
 )
 def test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody(election, dealer_count):
     election.schedule_close(5)
@@ -43,8 +42,7 @@ def test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody(election, d
     # These began in time, but could reach no server until now.
     devices += add_voters(election, 5, clock_offset_s=-60)
     add_voters(election, 1, clock_offset_s=-60, vanish_at=2 / 8)
-    election.wait_for_devices(devices)
-    assert all(device.has_receipt for device in devices)
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize("grace_s", [30])
@@ -52,18 +50,17 @@ def test_second_device_does_not_cost_a_member_with_slow_storage_the_vote(electio
     election.schedule_close(15)
     devices = add_voters(election, 11)
     devices[-1].store = SlowStore(election.world, monkeypatch, 8)
-    election.world.run_for(2)
+    election.world.run_for(0.5)
     seated_devices = add_voters(election, 1, voter_index=0)
     wait_for_roster(election)
     election.silence_devices(seated_devices)
-    election.wait_for_devices(devices)
-    assert all(device.has_receipt for device in devices[1:])
+    assert_counted(election, devices[1:])
 
 
 @pytest.mark.parametrize("grace_s", [30])
 @pytest.mark.parametrize(
     "device_count",
-    [15, pytest.param(30, marks=expect_loss("K275: a busy, cut-off gateway holds its casts"))],
+    [15, 30],
 )
 def test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted(
     election, monkeypatch, device_count
@@ -78,5 +75,4 @@ def test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted(
         for socket in list(election.sockets):
             socket.send_to_device(encode(RetryAfter(0, 2)))
         election.world.run_for(1)
-    election.wait_for_devices(devices)
-    assert all(device.has_receipt for device in devices)
+    assert_counted(election, devices)

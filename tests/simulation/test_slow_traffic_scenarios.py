@@ -5,14 +5,19 @@ import pytest
 from ruvera.protocol.frames import Certificate
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.scenarios import assert_counted
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
 @pytest.mark.parametrize(("voter_count", "wait_s", "outage_s"), [(10, 140, 30), (16, 5, 160)])
-def test_small_group_keeps_its_wait_and_its_members_across_an_outage(
+def test_small_group_is_counted_across_an_outage(
     election: SimulatedElection, action: str, voter_count: int, wait_s: float, outage_s: float
 ) -> None:
     devices = election.add_devices(voter_count)
@@ -20,11 +25,11 @@ def test_small_group_keeps_its_wait_and_its_members_across_an_outage(
     start_outage(election, action)
     election.world.run_for(outage_s)
     end_outage(election)
-    wait_for_receipts(election, devices)
+    wait_for_receipts_or_deposits(election, devices)
     finish_election(election)
 
 
-def test_voters_who_failed_over_are_not_held_for_close_past_their_timeout(
+def test_voters_who_failed_over_in_slow_traffic_are_counted(
     election: SimulatedElection,
 ) -> None:
     election.schedule_close(delay_s=310)
@@ -34,11 +39,11 @@ def test_voters_who_failed_over_are_not_held_for_close_past_their_timeout(
             start_outage(election, "power_loss")
             end_outage(election)
         election.world.run_for(10)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     finish_election(election)
 
 
-def test_hold_for_close_respects_the_timeout_of_the_three_oldest_voters(
+def test_three_voters_from_before_an_outage_are_counted(
     election: SimulatedElection,
 ) -> None:
     election.schedule_close(delay_s=310)
@@ -49,11 +54,11 @@ def test_hold_for_close_respects_the_timeout_of_the_three_oldest_voters(
     election.add_devices(20)
     election.world.run_for(50)
     end_outage(election)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     finish_election(election)
 
 
-def test_voters_who_cast_together_in_an_outage_are_not_held_for_close(
+def test_voters_who_cast_together_in_an_outage_are_answered_after_it(
     election: SimulatedElection,
 ) -> None:
     election.schedule_close(delay_s=205)
@@ -61,7 +66,7 @@ def test_voters_who_cast_together_in_an_outage_are_not_held_for_close(
     devices = election.add_devices(30)
     election.world.run_for(50)
     end_outage(election)
-    wait_for_receipts(election, devices, timeout_s=30)
+    wait_for_receipts_or_deposits(election, devices, timeout_s=30)
     finish_election(election)
 
 
@@ -79,9 +84,7 @@ def test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close(
     wait_for_receipts(election, devices)
 
 
-def test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traffic(
-    election, monkeypatch
-):
+def test_voter_who_returns_during_the_cluster_that_it_missed_is_counted(election, monkeypatch):
     network = DeviceNetwork(election, monkeypatch)
     monkeypatch.setattr("ruvera.node.lobby.placement.ROOT_TURN_S", 10**9)
     absent_devices = election.add_devices(1)
@@ -92,8 +95,5 @@ def test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traff
     network.disconnect_devices(members, 15, Certificate)
     election.wait_until(lambda: list_roster_sizes(election) == [20], 60, "first roster")
     network.disconnect_devices(absent_devices, 0)
-    pools = [node.lobby._pool for node in election.list_honest_nodes()]
-    election.wait_until(lambda: any(pool.voters for pool in pools), 14, "returned ticket")
     election.add_devices(20)
-    wait_for_receipts(election, members)
-    election.wait_until(lambda: list_roster_sizes(election) == [20, 21], 10, "second roster")
+    assert_counted(election, election.devices)

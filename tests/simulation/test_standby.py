@@ -6,10 +6,7 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, encode_entry
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
 from ruvera.node.coordinator.round import RoundStage
-from ruvera.node.coordinator.standby import (
-    MAX_PENDING_OPENING_COUNT,
-    MAX_ROSTER_COUNT,
-)
+from ruvera.node.coordinator.standby import MAX_ROSTER_COUNT
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
@@ -20,11 +17,10 @@ from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
-from tests.simulation.test_coordinator_rules import BEFORE_DEAL, wait_for_cluster
+from tests.simulation.scenarios import BEFORE_DEAL, wait_for_cluster
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
-    pytest.mark.usefixtures("proved_ballot_count"),
 ]
 
 

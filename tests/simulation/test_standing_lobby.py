@@ -3,12 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import (
-    AbortRequested,
-    ClusterAborted,
-    ClusterOpened,
-    ClusterReassigned,
-)
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
 from ruvera.node.coordinator.messages import AttestJoins, ForwardRequest, JoinsAttested
 from ruvera.node.lobby.messages import RequestExclusiveDeposit, StartCluster
 from ruvera.protocol import frames

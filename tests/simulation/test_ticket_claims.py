@@ -1,8 +1,6 @@
 """A roster of joins that have left or have another seat exposes nobody."""
 
 import pytest
-from msgspec.structs import replace
-from ruvera.node.lobby.roster_sender import MAX_REFUSED_CLAIM_COUNT, RosterSender
 
 from ruvera.node.gateway.ticket_lock import TicketLock
 from ruvera.node.lobby.messages import (
@@ -15,40 +13,27 @@ from ruvera.node.lobby.messages import (
     Ticket,
 )
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import QUIET_PERIOD_S, ROSTER_TIMEOUT_S
+from ruvera.node.timing import ROSTER_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import restrict_gateways
 from tests.simulation.observers import list_roster_sizes, record_messages
-
-
-def get_root(election):
-    return election.list_honest_nodes()[0].placement.get_root_lobby()
-
-
-def add_waiting_voters(election, voter_count):
-    """Return the tickets of `voter_count` voters, who have waited in the root for over 1 s."""
-    submissions = record_messages(election, SubmitTickets)
-    election.add_devices(voter_count, rtt_ms=70)
-    election.world.run_for(1.5)
-    tickets = {item.voter_index: item for *_, message in submissions for item in message.tickets}
-    return tuple(tickets[voter_index] for voter_index in range(voter_count))
+from tests.simulation.scenarios import add_waiting_voters, assert_counted, get_root
 
 
 def send_roster(election, coordinator, tickets):
-    message = StartCluster(election.rng.randbytes(32), tickets, False)
+    message = StartCluster(election.rng.randbytes(32), tickets)
     election.world.hosts[0].runtime.send(coordinator, message)
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("delay_s", [0, 0.3, 1], ids=["locked", "seated", "counted"])
 def test_roster_that_overlaps_another_by_half_exposes_nobody(election, delay_s):
     tickets = add_waiting_voters(election, 30)
     send_roster(election, 1, tickets[:20])
     election.world.run_for(delay_s)
     send_roster(election, 2, tickets[10:])
-    wait_for_receipts(election, election.devices, timeout_s=10)
+    assert_counted(election, election.devices, timeout_s=10)
     assert election.list_exposed_voters() == []
 
 
@@ -66,10 +51,12 @@ def test_cancelled_roster_releases_its_tickets(election):
 
 @pytest.fixture
 def always_claim(monkeypatch):
-    monkeypatch.setattr(RosterSender, "_needs_claim", lambda *_: True)
+    def create_message(*arguments, **fields):
+        return StartCluster(*arguments, **fields | {"needs_claim": True})
+
+    monkeypatch.setattr("ruvera.node.lobby.lobby.StartCluster", create_message)
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.usefixtures("always_claim")
 @pytest.mark.parametrize("server_count", [8])
 @pytest.mark.parametrize("is_coordinator_alive", [True, False])
@@ -90,33 +77,31 @@ def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(
     election.world.run_until(lambda: starts, 60, poll_interval_s=0.001)
     cancellations = record_messages(election, CancelRoster)
     election.crash_server(failed_server, is_power_loss=True)
-    wait_for_receipts(election, election.devices, timeout_s=5 + QUIET_PERIOD_S)
+    wait_for_receipts(election, election.devices, timeout_s=25)
     assert (len(cancellations), list_roster_sizes(election)) == (int(is_coordinator_alive), [20])
     assert election.list_exposed_voters() == []
 
 
-def test_cancelled_roster_returns_to_the_lobby_with_the_tickets_that_failed_over(election):
+def test_cancelled_roster_returns_to_the_lobby_without_its_refused_tickets(election):
     root = get_root(election)
     lobby = election.world.hosts[root].program.lobby
-    tickets = add_waiting_voters(election, 20)
+    election.add_devices(20, rtt_ms=70)
     starts = record_messages(election, StartCluster, should_drop=lambda _: True)
     election.world.run_until(lambda: starts, 10)
     _, coordinator, start = starts[0]
-    moved = replace(tickets[0], gateway=(tickets[0].gateway + 1) % 5)
-    lobby._handle_tickets(moved.gateway, SubmitTickets((moved,)))
     cancellation = CancelRoster(start.nonce, (0, 1, 2))
     lobby._handle_cancellation((coordinator + 1) % 5, cancellation)
     assert lobby.voter_count == 0
     lobby._handle_cancellation(coordinator, cancellation)
-    assert lobby.voter_count == 18
+    assert lobby.voter_count == 17
 
 
 @pytest.mark.usefixtures("always_claim")
-def test_gateways_that_never_answer_a_claim_cannot_keep_cancelling_rosters(election):
+def test_voters_are_counted_although_no_gateway_answers_a_claim(election):
     record_messages(election, ClaimReply, should_drop=lambda _: True)
     cancellations = record_messages(election, CancelRoster)
-    wait_for_receipts(election, election.add_devices(15, rtt_ms=70), timeout_s=25)
-    assert len(cancellations) == MAX_REFUSED_CLAIM_COUNT
+    assert_counted(election, election.add_devices(15, rtt_ms=70), timeout_s=25)
+    assert cancellations
 
 
 @pytest.mark.usefixtures("always_claim")
@@ -135,7 +120,7 @@ def test_unanswered_claims_of_one_lobby_do_not_block_those_of_another(election, 
     def refill_claims(_sender, _receiver, message):
         for coordinator in coordinators if isinstance(message, StartCluster) else ():
             for _ in range(2):
-                start = StartCluster(election.rng.randbytes(32), tickets, False)
+                start = StartCluster(election.rng.randbytes(32), tickets)
                 coordinator._handle_start(attacker, start)
         return True
 

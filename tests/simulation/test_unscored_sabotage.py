@@ -3,16 +3,17 @@
 import pytest
 
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
-from tests.simulation.test_unavoidable_losses import expect_loss
+from tests.simulation.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.scenarios import assert_counted
 
 SABOTEUR = 4
-# This many dissolves suspend a coordinator.
 SABOTAGE_COUNT = 4
 
 
-@expect_loss("K32: a dropped ticket or roster looks like a lost message")
 @pytest.mark.parametrize("message_type", [SubmitTickets, StartCluster])
-def test_server_that_keeps_dropping_tickets_or_rosters_is_suspended(election, message_type):
+def test_voters_are_counted_although_a_server_keeps_dropping_tickets_or_rosters(
+    election, message_type
+):
     delayed_batches = set()  # Each is identified by the number of devices so far.
 
     def filter_message(_sender, receiver, message):
@@ -23,9 +24,10 @@ def test_server_that_keeps_dropping_tickets_or_rosters_is_suspended(election, me
 
     election.world.message_filters.append(filter_message)
     for _ in range(80):
-        election.wait_for_devices(election.add_devices(12, rtt_ms=70))
-        if len(delayed_batches) == SABOTAGE_COUNT or election.get_state().suspended_servers:
+        wait_for_receipts_or_deposits(election, election.add_devices(12, rtt_ms=70), timeout_s=5)
+        election.world.run_for(5)
+        if len(delayed_batches) == SABOTAGE_COUNT:
             break
     else:
         pytest.fail(f"server {SABOTEUR} delayed only {len(delayed_batches)} batches")
-    assert election.get_state().suspended_servers == {SABOTEUR}
+    assert_counted(election, election.devices)

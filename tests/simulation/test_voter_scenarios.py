@@ -2,13 +2,12 @@
 
 import pytest
 from msgspec.structs import replace
-from ruvera.node.lobby.rule import RESERVE_COUNT, ROSTER_SIZE
 
-from ruvera.election.entries import ClusterReassigned, VotingTicked
+from ruvera.election.entries import ClusterReassigned
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import SimulatedDevice, SimulatedElection
+from tests.simulation.election import RESERVE_SIZE, SimulatedDevice, SimulatedElection
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 
 PROTOCOL_FRAME_COUNT = 8
@@ -43,19 +42,16 @@ def test_every_voter_of_a_burst_gets_a_receipt(
         election.add_devices(count, spread_s=1, region=region)
     wait_for_receipts(election, election.devices)
     finish_election(election)
-    assert election.get_state().ballot_count == sum(regional_counts)
+    assert election.get_state().ballot_count == RESERVE_SIZE + sum(regional_counts)
 
 
-def test_nine_voters_are_told_to_vote_again_and_nothing_is_stored(
-    election: SimulatedElection,
-) -> None:
-    ledger_size = election.get_state().size
+def test_nine_voters_are_told_to_vote_again_and_no_sum_is_stored(standing_election):
+    election = standing_election
     devices = election.add_devices(9)
     election.wait_for_devices(devices)
     assert {device.result.outcome for device in devices} == {Outcome.VOTE_AGAIN}
-    assert {type(entry) for _, entry, _ in election.ledger.entries[ledger_size:]} == {VotingTicked}
-    finish_election(election)
-    assert election.get_state().counts == (0, 0)
+    assert finish_election(election) == {"too_few_voters": 9}
+    assert (election.get_state().counts, election.ledger.subtotals) == ((0, 0), [])
 
 
 @pytest.mark.parametrize("frame_count", range(PROTOCOL_FRAME_COUNT))
@@ -79,7 +75,7 @@ def test_device_resumes_from_its_stored_state_after_any_frame(
         election.add_devices(1, vanish_at=vanish_at, return_after_s=return_after_s)
     election.add_devices(24)
     election.world.run_for(45)
-    election.add_devices(ROSTER_SIZE + RESERVE_COUNT)
+    election.add_devices(32)
     wait_for_receipts(election, election.devices[:32], timeout_s=20)
     wait_for_receipts(election, election.devices)
     finish_election(election)
@@ -92,10 +88,9 @@ def test_voter_on_a_hundred_devices_is_counted_once(election: SimulatedElection)
     assert [device.result.outcome for device in duplicates].count(Outcome.RECEIPT) == 1
     assert count_attempts(clustermates) == {1}
     finish_election(election)
-    assert election.get_state().ballot_count == 25
+    assert election.get_state().ballot_count == RESERVE_SIZE + 25
 
 
-@pytest.mark.usefixtures("proved_ballot_count")
 @pytest.mark.parametrize("behavior", ["invalid_ballot", "bad_shares", "bad_partial_sum"])
 def test_malicious_devices_neither_block_nor_expose_honest_voters(
     election: SimulatedElection, behavior: str

@@ -92,7 +92,7 @@ class LyingSession:
             archive.substitute_field(rng, truth),
             archive.select_record(rng, get_args(frames.ServerFrame)) or truth,
             frames.Refused(rng.choice(list(frames.RefusalReason))),
-            frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS),
+            frames.DepositRequest(is_exclusive=rng.random() < 0.5),
         ]
         if proven := self._prove_ending_entry():
             lies += [

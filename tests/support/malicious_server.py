@@ -364,4 +364,4 @@ class MaliciousServer:
         opening = entries.ClusterOpened(cluster_id, coordinator, voters, (coordinator,))
         self._submit_entry(self._sign_record(opening))
         if rng.random() < 0.7:
-            self._submit_entry(entries.ClusterAborted(cluster_id, proof, voters, voters))
+            self._submit_entry(entries.ClusterAborted(cluster_id, proof, voters))
