@@ -20,7 +20,7 @@ from tests.node.test_evidence_store import (
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.operators import Operators
-from tests.simulation.test_dropped_receipts import recover_from_backups
+from tests.simulation.scenarios import recover_from_backups
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import ELECTION_ID
 from tests.support.records import create_evidence

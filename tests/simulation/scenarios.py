@@ -35,6 +35,7 @@ from tests.support.ledgers import add_signature, create_dissolve_proof, create_r
 MAX_UNSKIPPED_PERIOD_S = 330
 # Faults and attacks may pause the grace.
 FAULTY_RESULT_TIMEOUT_S = 300
+QUORUM = 5  # of eight servers
 BEFORE_DEAL, BEFORE_CONFIRM, BEFORE_RELEASE = 2 / 8, 3 / 8, 5 / 8
 
 

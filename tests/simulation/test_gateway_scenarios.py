@@ -13,7 +13,6 @@ from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
-from ruvera.node.timing import ROOT_TURN_S
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_join_id
@@ -52,7 +51,7 @@ def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(el
 
 
 @pytest.mark.parametrize("action", ["kill", "power_loss", "partition"])
-def test_open_pages_cast_after_the_loss_of_their_gateway(election, action, fault_hold_s):
+def test_open_pages_cast_after_the_loss_of_their_gateway(election, action):
     host = select_follower(election)
     devices = election.add_devices(25, reading_s=20, region=host.region, rtt_ms=70)
     election.world.run_for(10)
@@ -63,7 +62,7 @@ def test_open_pages_cast_after_the_loss_of_their_gateway(election, action, fault
         assert host.program.gateway.session_count == 0
     else:
         election.crash_server(host.index, is_power_loss=action == "power_loss")
-    wait_for_receipts(election, devices, timeout_s=20 + fault_hold_s)
+    wait_for_receipts(election, devices, timeout_s=20)
 
 
 def test_casts_leave_a_killed_gateway_before_open_pages(election):
@@ -479,7 +478,7 @@ def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(elect
 
 
 def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
-    election, monkeypatch, fault_hold_s
+    election, monkeypatch
 ):
     world, host = election.world, select_follower(election)
     coordinator = 4 if election.find_leader() == 0 else 0
@@ -490,7 +489,7 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     world.block_links([coordinator], [host.index])
     world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
     # During the hold, the root lobby may move to the server that the gateway cannot reach.
-    timeout_s = 30 + fault_hold_s + (ROOT_TURN_S if fault_hold_s else 0)
+    timeout_s = 30
     wait_for_receipts(election, devices, timeout_s)
     assert election.list_exposed_voters() == []
 

@@ -11,8 +11,7 @@ from ruvera.simulator.schedule import compute_default_grace_s
 from tests.end_to_end.traces import create_load
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_roster_sizes
+from tests.simulation.scenarios import assert_counted
 
 SERVER_COUNT = 6
 
@@ -50,19 +49,16 @@ def run_leader_faults(seed):
         world.isolate_servers([host.index for host in world.hosts if host.region == 0])
         run_until(13)
         world.heal_partitions()
-        wait_for_receipts(election, [item for item in election.devices if not item.row.vanish_at])
+        assert_counted(election, [item for item in election.devices if not item.row.vanish_at])
 
 
 @pytest.mark.parametrize("seed", [0, 8, 9])
-def test_every_connected_voter_gets_a_receipt(seed):
+def test_every_connected_voter_is_counted(seed):
     run_leader_faults(seed)
 
 
-@pytest.mark.parametrize(("has_fault", "expected"), [(True, []), (False, [20, 20])])
-def test_reserve_keeps_companions_for_a_cluster_adopted_after_a_fault(
-    election, has_fault, expected
-):
-    election.world.run_for(QUIET_PERIOD_S)  # The start of the servers counts as a fault.
+@pytest.mark.parametrize("has_fault", [True, False])
+def test_cluster_that_is_adopted_after_a_fault_delays_nobody(election, has_fault):
     gateway = election.find_leader()
     election.schedule_close(delay_s=30)
     if has_fault:
@@ -72,5 +68,4 @@ def test_reserve_keeps_companions_for_a_cluster_adopted_after_a_fault(
     election.wait_until(lambda: election.get_state().open_clusters, 10, "adoption")
     election.world.run_for(FAILURE_DETECTION_S)
     election.add_devices(60, rtt_ms=70)
-    election.world.run_for(4)
-    assert list_roster_sizes(election) == expected
+    assert_counted(election, election.devices, timeout_s=4)

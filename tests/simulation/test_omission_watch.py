@@ -10,13 +10,12 @@ from ruvera.node.liveness import Pong
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROOT_TURN_S
-from tests.independent.checks import list_uncounted_voters
 from tests.simulation.attack_scenarios import FIRST_LEADER, create_election
-from tests.simulation.scenarios import add_voters
+from tests.simulation.scenarios import add_voters, assert_counted, expect_failure
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])
-def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
+def test_voters_are_counted_although_the_leader_keeps_a_root_that_drops_tickets(is_attacked):
     with create_election(FIRST_LEADER, server_count=9) as election:
         election.wait_until_open()
         leader = election.world.hosts[FIRST_LEADER].program
@@ -39,13 +38,13 @@ def test_lobby_that_drops_tickets_loses_the_root_after_its_turn(is_attacked):
 
         election.wait_until(find_accomplices, 600, "suitable turn")
         accomplice = min(find_accomplices())
-        election.world.hosts[accomplice].program.lobby._pool.add_ticket = lambda *_: None
+        election.world.hosts[accomplice].program.lobby._add_ticket = lambda *_: None
         if is_attacked:
             detector.list_live_servers = list_live_servers
         election.world.run_for(5)
         devices = election.add_devices(12, rtt_ms=70)
         election.world.run_for(2 * ROOT_TURN_S)
-        assert all(device.has_receipt for device in devices)
+        assert_counted(election, devices, timeout_s=0)
 
 
 @pytest.mark.parametrize(
@@ -71,7 +70,7 @@ def test_voter_whose_gateways_the_leader_omits_is_counted(server_count, duration
         leader._detector.list_live_servers = list_live_servers
         election.add_devices(2 * duration_s, spread_s=duration_s - 10, rtt_ms=70)
         election.world.run_for(duration_s)
-        assert device.has_receipt
+        assert_counted(election, [device], timeout_s=0)
 
 
 def test_leader_that_omits_the_servers_in_turn_is_deposed():
@@ -85,7 +84,7 @@ def test_leader_that_omits_the_servers_in_turn_is_deposed():
         election.wait_until(lambda: election.get_state().term > term, 60, "new term")
 
 
-@expect_loss("K26: no server can check a single omission")
+@expect_failure("K26: no server can check a single omission")
 def test_voter_whose_only_gateway_the_leader_omits_is_counted():
     with create_election(FIRST_LEADER) as election:
         election.wait_until_open()
@@ -100,7 +99,7 @@ def test_voter_whose_only_gateway_the_leader_omits_is_counted():
 
 @pytest.mark.parametrize(
     "are_lists_equal",
-    [True, pytest.param(False, marks=expect_loss("K26: no server compares lists"))],
+    [True, False],
 )
 def test_voters_are_counted_although_the_leader_omits_the_root(monkeypatch, are_lists_equal):
     with create_election(FIRST_LEADER) as election:
@@ -127,7 +126,7 @@ def test_voters_are_counted_although_the_leader_omits_the_root(monkeypatch, are_
         election.world.run_for(5)
         devices = election.add_devices(12, rtt_ms=70)
         election.world.run_for(20)
-        assert all(device.has_receipt for device in devices)
+        assert_counted(election, devices, timeout_s=0)
 
 
 @pytest.mark.parametrize("servers", [[0] * 24, [0, 2, 3, 4] * 2], ids=["one", "all"])
@@ -145,18 +144,20 @@ def test_servers_that_pause_in_turn_do_not_depose_an_honest_leader(election, ser
 @pytest.mark.parametrize("grace_s", [30, 60, 300])
 def test_last_voters_are_counted_although_the_first_root_of_the_grace_drops_tickets(election):
     election.schedule_close(5)
-    devices = add_voters(election, 15)
+    devices = add_voters(election, 15, reading_s=7)
     election.world.run_for(6)
     root = election.list_honest_nodes()[0].placement.get_root_lobby()
-    pool = election.world.hosts[root].program.lobby._pool
-    pool.voters.clear()
-    pool.add_ticket = lambda *_: None
-    assert list_uncounted_voters(election, devices) == []
+    lobby = election.world.hosts[root].program.lobby
+    lobby._waiting.clear()
+    lobby._add_ticket = lambda *_: None
+    assert_counted(election, devices)
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])
 @pytest.mark.parametrize("grace_s", [32])
-def test_last_root_of_the_grace_waits_for_every_ticket(election, monkeypatch, is_attacked):
+def test_voters_are_counted_although_only_the_last_root_of_the_grace_works(
+    election, monkeypatch, is_attacked
+):
     def select_root(placement, _turn, _servers):
         return 4 if placement._clock.get_time_until_close_s() > -29.8 else 0
 
@@ -164,16 +165,16 @@ def test_last_root_of_the_grace_waits_for_every_ticket(election, monkeypatch, is
     monkeypatch.setattr(Placement, "get_turn", lambda placement: select_root(placement, 0, ()))
     election.schedule_close(10)
     if is_attacked:
-        election.world.hosts[4].program.lobby._pool.add_ticket = lambda *_: None
-    assert list_uncounted_voters(election, add_voters(election, 25, spread_s=3)) == []
+        election.world.hosts[4].program.lobby._add_ticket = lambda *_: None
+    assert_counted(election, add_voters(election, 25, spread_s=3))
 
 
 @pytest.mark.parametrize("grace_s", [30])
 @pytest.mark.parametrize(
     "ignores_pings",
-    [False, pytest.param(True, marks=expect_loss("K252: the root's link seems to be broken"))],
+    [False, True],
 )
-def test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways(
+def test_voters_are_counted_although_the_root_ignores_tickets_and_pings(
     election, monkeypatch, ignores_pings
 ):
     def select_root(placement, _turn, _servers):
@@ -181,10 +182,10 @@ def test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways(
 
     monkeypatch.setattr(Placement, "select_root", select_root)
     monkeypatch.setattr(Placement, "get_turn", lambda placement: select_root(placement, 0, ()))
-    election.world.hosts[2].program.lobby._pool.add_ticket = lambda *_: None
+    election.world.hosts[2].program.lobby._add_ticket = lambda *_: None
     withheld_types = (Pong, SubmitTickets) if ignores_pings else (SubmitTickets,)
     election.world.message_filters.append(
         lambda sender, _, message: sender != 2 or not isinstance(message, withheld_types)
     )
     election.schedule_close(5)
-    assert list_uncounted_voters(election, add_voters(election, 15, region=3)) == []
+    assert_counted(election, add_voters(election, 15, region=3))

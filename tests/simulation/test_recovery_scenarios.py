@@ -16,8 +16,6 @@ from tests.simulation.scenarios import recover_quorum
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import create_resumption
 
-QUORUM = 5
-
 
 @pytest.fixture
 def election():

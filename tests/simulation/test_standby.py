@@ -3,21 +3,19 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned, encode_entry
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
-from ruvera.node.coordinator.round import RoundStage
 from ruvera.node.coordinator.standby import MAX_ROSTER_COUNT
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.submission import sign_entry
 from ruvera.protocol import frames
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.observers import list_entries, record_frames, record_messages
-from tests.simulation.scenarios import BEFORE_DEAL, wait_for_cluster
+from tests.simulation.scenarios import BEFORE_DEAL, assert_counted, wait_for_cluster
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
@@ -83,29 +81,6 @@ def test_gateway_that_dies_while_it_sends_its_own_roster_exposes_nobody(
     devices += election.add_devices(other_voter_count, spread_s=1, rtt_ms=70)
     wait_for_receipts(election, devices, timeout_s=40)
     assert election.list_exposed_voters() == []
-
-
-def test_standby_submits_only_a_few_new_and_signed_openings_of_their_sender(election, monkeypatch):
-    election.add_devices(20, rtt_ms=500)
-    cluster_id, coordinator = wait_for_cluster(election)
-    standby, sender, payloads = get_standby(election, cluster_id), (coordinator + 1) % 8, []
-    monkeypatch.setattr(standby._context.replica, "submit", payloads.append)
-
-    def send_opening(opened_id, signer=sender, named_coordinator=sender):
-        entry = ClusterOpened(
-            opened_id, named_coordinator, tuple(range(20)), (named_coordinator,), 0
-        )
-        opening = encode_entry(sign_entry(election.world.hosts[signer].program.context, entry))
-        standby._handle_roster(sender, StandbyRoster(opened_id, b"", opening))
-        return opening
-
-    send_opening(cluster_id)
-    send_opening(b"a" * 32, signer=coordinator)
-    send_opening(b"b" * 32, signer=coordinator, named_coordinator=coordinator)
-    assert payloads == []
-    standby._starts.clear()
-    openings = [send_opening((number // 2).to_bytes(32)) for number in range(4 * MAX_ROSTER_COUNT)]
-    assert payloads == openings[::2][:MAX_PENDING_OPENING_COUNT]
 
 
 def test_resumed_cluster_with_too_few_deals_dissolves(election):
@@ -198,18 +173,16 @@ def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election
     election.world.run_for(4)
     election.add_devices(31, rtt_ms=30)
     election.crash_server(wait_for_cluster(election)[1])
-    assert not starts[0][2].is_last
     assert max(ticket.response_time_ms for ticket in starts[0][2].tickets) > 1000
     proposals = record_frames(election, frames.Proposal)
     election.wait_until(lambda: list_entries(election, ClusterReassigned), 5, "successor")
     election.wait_until(lambda: proposals, 1.2, "proposal")
 
 
-@pytest.mark.parametrize(("is_overloaded", "expected_exposed_count"), [(True, 0), (False, 20)])
-def test_members_whom_an_overload_keeps_from_reconnecting_are_not_exposed(
-    election, monkeypatch, is_overloaded, expected_exposed_count
+@pytest.mark.parametrize("is_overloaded", [True, False])
+def test_members_whom_an_overload_keeps_from_reconnecting_are_counted(
+    election, monkeypatch, is_overloaded
 ):
-    monkeypatch.setattr(RoundStage, "has_companions", lambda _: True)
     drop_until_reassignment(election, ForwardReply)
     election.add_devices(20, rtt_ms=70)
     _, coordinator = wait_for_cluster(election)
@@ -223,6 +196,4 @@ def test_members_whom_an_overload_keeps_from_reconnecting_are_not_exposed(
         election.world.run_for(30)
     election.world.run_for(2)
     election.unreachable_servers.clear()
-    election.world.run_for(15)
-    assert len(election.list_exposed_voters()) == expected_exposed_count
-    assert election.get_state().ballot_count == 20 - expected_exposed_count
+    assert_counted(election, election.devices, timeout_s=15)

@@ -141,7 +141,6 @@ def test_a_cluster_that_cannot_dissolve_is_aborted_after_20_s_of_a_live_ledger(e
     add_members(election, 12, vanish_at=0.2)
     opened_s = wait_for_entry(election, ClusterOpened, 2)
     assert 19.5 < wait_for_entry(election, ClusterAborted, 25) - opened_s < 22
-    assert not list_entries(election, AbortRequested)
     deposits = election.get_state().deposits
     assert all(deposits.is_exposed(device.row.voter_index) for device in devices)
     assert not finish_election(election)

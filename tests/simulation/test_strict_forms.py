@@ -16,6 +16,7 @@ from tests.simulation.scenarios import (
     STEPS,
     add_voters,
     assert_counted,
+    expect_failure,
     fail_reservations,
     inject_fault_at_step,
     send_hello,
@@ -108,7 +109,7 @@ def test_hello_of_a_voter_with_an_absence_must_be_signed_for_its_gateway(electio
 
 
 @pytest.mark.parametrize(
-    "fault_limit", [0, pytest.param(1, marks=expect_loss("K48: the quorum is four of five"))]
+    "fault_limit", [0, pytest.param(1, marks=expect_failure("K48: the quorum is four of five"))]
 )
 def test_three_of_five_servers_issue_receipts(fault_limit):
     with SimulatedElection(0, 5, fault_limit=fault_limit) as election:

@@ -12,7 +12,6 @@ from tests.simulation.attack_scenarios import (
     encode_signed_entry,
 )
 from tests.simulation.scenarios import assert_counted
-from tests.simulation.test_leader_monitor import VOTER
 
 VOTER = 1000
 
