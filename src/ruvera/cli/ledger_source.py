@@ -85,7 +85,7 @@ class _ServerLedger:
 
 
 def query_deposit_flag(manifest: Manifest, source: LedgerSource, voter_index: int) -> VotedFlag:
-    """Return the flag of `voter_index`, or NONE without a query for an earlier release's election."""
+    """Return the flag of `voter_index`, or NONE without a query for an archived election."""
     if is_archived(manifest):
         return VotedFlag.NONE
     [flag] = source.get_voted_flags(voter_index + 1, voter_index)
