@@ -34,3 +34,9 @@ already, unless the servers also lie about `granted_keys` in the cluster's openi
 
 `tests/trustee/test_key_holder.py` runs four production trustees against scripted servers that sign anything. `tests/ledger/test_trustee_key_rules.py` has the rules,
 and six forged openings that the page's unit tests also get. `tests/end_to_end/test_trustee_key.py` follows the guides on real processes.
+
+Of 15 deliberate defects in the trustee and the rules, the tests first missed four: acting while the mirror is stopped, a confirmation without a valid proof, and an endorsement that
+omits the uncounted deposits now have tests. The fourth verifies each subtotal under all amendments instead of the earlier ones. No test tells these apart, since no amendment can name a counted voter.
+
+One run of `ruvera simulate --trustee-key` had five servers and 1,500 voters on three shared cores. The leader was killed, one trustee wiped, two were down across the close, and all servers were killed while the
+trustees verified. All 1,500 ballots were counted.
