@@ -1,8 +1,9 @@
-"""Latency from cast to receipt in virtual time, with the production servers and voter client.
+"""Latency from cast to receipt in virtual time, with the production servers, trustees and client.
 
 The figures include network delays, fsync, timers and queueing in lobbies. They exclude CPU time,
 so they are the same on any machine. Each trace is replayed once for each --fault and
---leader-region, and its position is the seed. Every run ends with a check of the count.
+--leader-region, and its position is the seed. Other members fill the reserve before the trace.
+Every run ends with a check of the count.
 
 Run from the repository root:
 
@@ -38,6 +39,7 @@ from benchmarks.virtual_replay import (
 )
 from ruvera.election.entries import (
     ClusterAborted,
+    ClusterOpened,
     ClusterReassigned,
     Entry,
     SubtotalCommitted,
@@ -47,6 +49,8 @@ from ruvera.protocol.device import CAST_TIMEOUT_S
 from ruvera.simulator.workload import TraceRow, read_trace
 from tests.simulation.event_loop import VirtualEventLoop
 
+RESERVE_SIZE = 12
+RESERVE_ARRIVAL_S = -8.0
 MAX_RTT_MS = 5000
 SLOW_RTT_MS = 1000
 # The casts that are measured around a fault, by their start relative to it.
@@ -106,6 +110,34 @@ def create_device(row: TraceRow, scenario: Scenario, rng: Random) -> TimedDevice
     return device
 
 
+def create_reserve(first_voter_index: int) -> list[TimedDevice]:
+    """Return the members whose deposits precede the first peer cluster."""
+    columns = {"region": 0, "choice": 0, "rtt_ms": 70, "leave_after_s": 5}
+    return [
+        TimedDevice(TraceRow(arrival_s=RESERVE_ARRIVAL_S, voter_index=index, **columns))
+        for index in range(first_voter_index, first_voter_index + RESERVE_SIZE)
+    ]
+
+
+def summarize_count(devices: list[TimedDevice], replay: Replay) -> dict[str, object]:
+    """Return the figures of `devices` that are final after the close."""
+    state = replay.contexts[0].state
+    peer_ids = {item.cluster_id for item in replay.entries if isinstance(item, ClusterOpened)}
+    subtotals = [item.subtotal for item in replay.entries if isinstance(item, SubtotalCommitted)]
+    peers = {
+        voter for item in subtotals if item.cluster_id in peer_ids for voter in item.voter_indexes
+    }
+    voters = {item.row.voter_index for item in devices}
+    counted = {voter for voter in voters if state.get_receipt_index(voter) is not None}
+    depositors = [item for item in devices if item.deposit_s is not None]
+    promised = {item.row.voter_index for item in list_connected(devices) + depositors}
+    return {
+        "deposited": len(depositors),
+        "uncounted": len(promised - counted),
+        "peer_share": round(len(counted & peers) / len(counted), 4),
+    }
+
+
 def compute_percentiles_s(durations_s: Iterable[float], *percents: float) -> list[float]:
     """Return the given percentiles of `durations_s`."""
     values_s = sorted(durations_s)
@@ -153,10 +185,12 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     gc.set_threshold(100_000)
     rng = Random(f"devices/{run.seed}")
     devices = [create_device(row, scenario, rng) for row in read_trace(run.trace_path).values()]
-    roll_size = 1 + max(device.row.voter_index for device in devices)
+    devices += create_reserve(1 + max(device.row.voter_index for device in devices))
+    roll_size = 1 + devices[-1].row.voter_index
     close_s, delay_factor = TRACE_START_S + scenario.close_s, scenario.region_delay_factor
     replay = Replay(run.seed, scenario.server_count, roll_size, close_s, delay_factor)
     replay.open_election(run.leader_region)
+    trustees = replay.start_trustees()
     if (early_s := replay.now_s - min(device.cast_s for device in devices)) > 0:
         raise click.ClickException(f"a device casts {early_s:.1f} s before the election opens")
     loop = VirtualEventLoop(replay)
@@ -187,6 +221,8 @@ def replay_trace(scenario: Scenario, run: Run) -> dict[str, object]:
     replay.end_fault()
     replay.start_disturbance(Disturbance())
     replay.verify_count(devices)
+    summary |= summarize_count(measured, replay)
+    trustees.close()
     loop.close()
     labels = {"seed": run.seed, "fault": run.fault, "leader_region": run.leader_region}
     return labels | {"exposed": sum(device.is_exposed for device in devices)} | summary

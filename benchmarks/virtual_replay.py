@@ -1,9 +1,9 @@
-"""An election of production servers and voter clients in virtual time, with injected faults."""
+"""An election of production servers, trustees and voter clients in virtual time, with faults."""
 
 import asyncio
 import sys
 from collections.abc import Callable, Hashable, Iterable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT
-from ruvera.client.voter import VoterClient
+from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.consensus.replica import initialize_storage
 from ruvera.crypto.signing import verify_signature
 from ruvera.election.checkpoint import verify_checkpoint
@@ -28,9 +28,12 @@ from ruvera.protocol.roster import derive_cluster, verify_certificate, verify_me
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
 from ruvera.simulator.behaviors import DEVICE_CLASSES
+from ruvera.simulator.device_runner import run_until_departure
+from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
 from tests.simulation.device_socket import DeviceSocket, Frame
 from tests.simulation.election import SimulatedDevice, step_wall_clocks
+from tests.simulation.trustees import SimulatedTrustee
 from tests.simulation.world import START_WALL_TIME_S, Conditions, Host, World
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
@@ -112,6 +115,7 @@ class Replay(World[TallyNode]):
             roll_size,
             closes_at_s=START_WALL_TIME_S + min(close_s, VOTING_PERIOD_S),
             grace_s=GRACE_S,
+            trustee_count=DEFAULT_TRUSTEE_COUNT,
         )
         regions = [server.region for server in self.election.manifest.servers]
         super().__init__(seed, regions, self._boot_node, Conditions(jitter_fraction=0.05))
@@ -127,6 +131,13 @@ class Replay(World[TallyNode]):
         self._entry_count = 0
         for context in self.contexts[-2:]:  # One of two regions survives.
             context.machine.subscribe(self._record_entry)
+
+    def start_trustees(self) -> ExitStack:
+        """Run the trustees until the returned context exits."""
+        stack, election = ExitStack(), self.election
+        for identity in election.trustee_identities:
+            stack.enter_context(SimulatedTrustee(self, election.manifest, election.roll, identity))
+        return stack
 
     def transmit_message(self, sender: int, receiver: int, message: Record, data: bytes) -> None:
         """Delay `message` as TCP does: a lost segment also holds back the link's later ones."""
@@ -176,6 +187,11 @@ class Replay(World[TallyNode]):
         link = DeviceLink(row.rtt_ms / 1000, row.vanish_at, partial(self._open_socket, device))
         start_s = device.cast_s - (row.reading_s or 0)
         casts = ((start_s - self.now_s, row.choice), (row.return_after_s, None))
+
+        def record_deposit(progress: CastProgress) -> None:
+            if progress.deposit_proof and device.deposit_s is None:
+                device.deposit_s = self.now_s
+
         for delay_s, choice in casts:
             if device.result is not None or delay_s is None:
                 break
@@ -188,6 +204,7 @@ class Replay(World[TallyNode]):
                 region=row.region,
                 connector=link.connect,
                 device_class=DEVICE_CLASSES[row.behavior],
+                on_progress=record_deposit,
                 rng=rng,
                 wall_clock=lambda: START_WALL_TIME_S + self.now_s,
             )
@@ -195,9 +212,9 @@ class Replay(World[TallyNode]):
                 if row.reading_s and choice is not None:
                     await client.open()
                     await asyncio.sleep(device.cast_s - self.now_s)
-                device.result = await client.cast(
-                    choice if device.commitment_digests else row.choice
-                )
+                cast = client.cast(choice if device.commitment_digests else row.choice)
+                leave_after_s = None if choice is None else row.leave_after_s
+                device.result = await run_until_departure(cast, link, leave_after_s)
             device.has_vanished |= device.result is None
             device.commitment_digests = client.device.commitment_digests
         device.finish_s = self.now_s

@@ -28,9 +28,13 @@ from ruvera.simulator.processes import reserve_port
 from tests.admin import server_launcher
 from tests.compatibility.servers import format_server_options, is_server_ready
 from tests.end_to_end.commands import start_ruvera, wait_for_output, wait_until
+from tests.end_to_end.deposits import RESERVE_SIZE, deposit_ballot
 
 HOST = "127.0.0.1"
-MEMBER_COUNT = 30
+MEMBER_COUNT = 35
+# The smallest roster, which therefore forms however slowly its voters arrive.
+CLUSTER_SIZE = 12
+TRUSTEE_NAMES = ["anna", "ben"]
 HOUR_S = 3600
 TIMEOUT_S = 180
 OPTIONS = "--election election --codes codes.csv"
@@ -57,6 +61,17 @@ def cast_ballots(manifest, votes):
     return set(asyncio.run(cast_all()))
 
 
+def deposit_ballots(manifest, votes):
+    for code, choice in votes:
+        asyncio.run(deposit_ballot(manifest, parse_code(code), choice))
+
+
+def cast_first_cluster(manifest, votes):
+    """Fill the reserve with the last of `votes`, and return the outcomes of the first."""
+    deposit_ballots(manifest, votes[-RESERVE_SIZE:])
+    return cast_ballots(manifest, votes[:CLUSTER_SIZE])
+
+
 def wait_for_all_servers(manifest, condition):
     def has_condition(server_index):
         return condition(query_api(manifest, server_index, lambda api: api.get_status()))
@@ -76,7 +91,11 @@ def manifest(run_command, processes):
     Path("members.csv").write_text("member_id,name,email\n" + "".join(rows))
     run_command(f"roll import members.csv {OPTIONS} --page-url https://vote.example.org/")
     Path("public").mkdir()
-    names, inventory = [f"s{index}" for index in range(5)], 'key_holders = "servers"\n'
+    names = [f"s{index}" for index in range(5)]
+    inventory = f'key_holders = "servers"\ntrustees = {TRUSTEE_NAMES}\n'
+    for name in TRUSTEE_NAMES:
+        run_command(f"trustee generate-keys --name {name} --keys trustee-keys/{name}")
+        shutil.copy(f"trustee-keys/{name}/public-keys.json", f"public/{name}.json")
     with ExitStack() as stack:
         for name in names:
             ports = [stack.enter_context(reserve_port(HOST)).getsockname()[1] for _ in range(2)]
@@ -123,7 +142,7 @@ def test_extension_waits_for_the_end_of_an_outage_and_reopens_voting(
         assert "Amendment 1: voting closes at" in wait_for_output(command)
     wait_for_all_servers(manifest, lambda status: status.period == "open")
     votes = [(code, 0) for code in read_column("codes.csv", "code").values()]
-    assert cast_ballots(manifest, votes[:20]) == {Outcome.RECEIPT}
+    assert cast_first_cluster(manifest, votes) == {Outcome.RECEIPT}
 
 
 def test_amended_election_is_counted_verified_and_certified(run_command, manifest, processes):
@@ -153,14 +172,13 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     withdrawn_votes = [(old_codes[f"M{index}"], 0) for index in range(4)]
     assert cast_ballots(manifest, withdrawn_votes) == {Outcome.REJECTED}
     extend_voting(4 * HOUR_S)
-    # These 20 voters form one cluster, however slowly they arrive.
-    votes = [(old_codes[f"M{index}"], 0) for index in range(10, 27)]
-    votes += [(link, 1) for link in new_codes.values()]
-    assert cast_ballots(manifest, votes) == {Outcome.RECEIPT}
+    votes = [(link, 1) for link in new_codes.values()]
+    votes += [(old_codes[f"M{index}"], 0) for index in range(10, 31)]
+    assert cast_first_cluster(manifest, votes) == {Outcome.RECEIPT}
 
-    wait_for_all_servers(manifest, lambda status: status.ballot_count == 20)
+    wait_for_all_servers(manifest, lambda status: status.ballot_count == CLUSTER_SIZE)
     assert (
-        "20 of 25 (80.0%); a decision needs 20" in run_command("status --election election").stdout
+        "12 of 30 (40.0%); a decision needs 24" in run_command("status --election election").stdout
     )
     for kind in ("revoke", "reissue", "remove"):
         error = run_command(f"amend {kind} M2 {OPTIONS}", 1).stderr
@@ -174,24 +192,28 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     ]
     assert "no (code: revoked)" in run_command(f"helpdesk lookup p0@example.org {OPTIONS}").stdout
     run_command(f"helpdesk non-voters --output reminder.csv {OPTIONS}")
-    assert set(read_column("reminder.csv", "email")) == {f"M{i}" for i in (9, *range(27, 30))}
+    assert set(read_column("reminder.csv", "email")) == {f"M{i}" for i in (9, *range(31, 35))}
     assert old_codes["M9"] not in Path("reminder.csv").read_text()
     for link in new_codes.values():
         run_command(f"receipt --election election --code {link}")
 
     server_launcher.set_clock(time.time() + 7 * HOUR_S)
-    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
+    with ExitStack() as stack:
+        for name in TRUSTEE_NAMES:
+            options = f"--election election --keys trustee-keys/{name} --data trustee-data/{name}"
+            stack.enter_context(start_ruvera(Path.cwd(), f"trustee run {options}"))
+        wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
     run_command("export --election election --output record")
     output = run_command("verify record").stdout
     for text in (
-        'The motion passed: "Yes" has 17 of 20 votes; 16 votes were needed (at least 4/5 of',
-        "Electorate: 25 members (30 before amendments)",
-        "Quorum: 20 ballots",
+        'The motion passed: "Yes" has 21 of 24 votes; 20 votes were needed (at least 4/5 of',
+        "Electorate: 30 members (35 before amendments)",
+        "Quorum: 24 ballots",
         "time: 2; Codes revoked: 2; Codes reissued: 2; Members added: 1; Members removed: 6",
         "Grace: ended",
     ):
         assert text in output
-    assert "Turnout: 20 of 25" in run_command("result --election election").stdout
+    assert "Turnout: 24 of 30" in run_command("result --election election").stdout
     commands = [
         f"helpdesk lookup example 1 {OPTIONS}",
         f"helpdesk lookup M0 {OPTIONS}",
@@ -209,7 +231,7 @@ def test_amended_election_is_counted_verified_and_certified(run_command, manifes
     run_command("certificate record --output certificate")
     certificate = json.loads(Path("certificate/certificate.json").read_text())
     assert certificate["member_list_digest"] in run_command("roll check members.csv").stdout
-    assert certificate["result"]["quorum_ballot_count"] == 20
+    assert certificate["result"]["quorum_ballot_count"] == 24
     assert certificate["grace_ended_at_s"] >= certificate["closes_at_s"] + manifest.grace_s
 
 
@@ -256,4 +278,4 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
         codes |= read_column("codes-amendments.csv", "code")
         votes = [(code, 0) for code in codes.values()]
         shutil.rmtree("devices")
-        assert cast_ballots(manifest, votes[:20]) == {Outcome.RECEIPT}
+        assert cast_first_cluster(manifest, votes) == {Outcome.RECEIPT}

@@ -26,17 +26,27 @@ NOW_S = datetime(2030, 2, 1, tzinfo=UTC).timestamp()
 
 @pytest.fixture(autouse=True)
 def key_fingerprints(run_command, monkeypatch):
-    """Import the example roll, generate each server's keys, and return their fingerprints."""
+    """Import the example roll, generate all keys, and return their fingerprints."""
     monkeypatch.setattr("ruvera.cli.manifest.time", SimpleNamespace(time=lambda: NOW_S))
     run_command("roll import members.csv --election election --codes codes.csv")
     Path("public").mkdir()
     fingerprints = []
-    for server in tomllib.loads(Path("inventory.toml").read_text())["servers"]:
+    inventory = tomllib.loads(Path("inventory.toml").read_text())
+    for server in inventory["servers"]:
         name = server["name"]
         result = run_command(f"keys generate --name {name} --host {server['host']} --keys {name}")
         fingerprints.append(result.stdout.split()[2])
         shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
-    return fingerprints
+    return fingerprints + [
+        generate_trustee_keys(run_command, name) for name in inventory["trustees"]
+    ]
+
+
+def generate_trustee_keys(run_command, name):
+    """Return the fingerprint of the new keys."""
+    result = run_command(f"trustee generate-keys --name {name} --keys {name}")
+    shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
+    return result.stdout.split()[2]
 
 
 def edit_file(file_name, old, new):
@@ -46,8 +56,7 @@ def edit_file(file_name, old, new):
 
 
 def test_manifest_freezes_the_example_files(run_command, key_fingerprints):
-    (warning,) = run_command(CREATE_COMMAND).stderr.splitlines()
-    assert "12 members cast fewer than 20 ballots a minute" in warning and "0:00:36" in warning
+    assert run_command(CREATE_COMMAND).stderr == ""
     manifest = load_manifest(Path("election"))
     assert manifest.options == ("Yes", "No", "Blank vote")
     assert manifest.opens_at_s == datetime(2030, 3, 1, 7, tzinfo=UTC).timestamp()
@@ -112,11 +121,6 @@ def test_region_is_judged_by_the_quorum_and_not_by_a_majority(run_command):
         "need 4, so 1 may be lost.\nRegions that may be lost: any one of 'south'" in result.stdout
     )
     assert "region 'north' has 2 of 5" in result.stderr and "two of the 5 servers" in result.stderr
-
-
-def test_electorate_that_fills_its_voting_period_causes_no_warning(run_command):
-    edit_file("election.toml", "03-02T08:00:00", "03-01T08:00:30")
-    assert run_command(CREATE_COMMAND).stderr == ""
 
 
 def test_time_zone_defaults_to_the_offset_of_the_closing_time(run_command):
@@ -396,38 +400,27 @@ def test_browser_url_must_differ_from_the_pinned_host(run_command):
     assert "use another DNS name" in run_command(CREATE_COMMAND, 1).stderr
 
 
-def add_trustees(run_command, names, setting=""):
-    """Name `names` in the inventory, generate their keys, and return their fingerprints."""
-    edit_file("inventory.toml", "servers = [", f"trustees = {names}\n{setting}\nservers = [")
-    fingerprints = []
-    for name in names:
-        result = run_command(f"trustee generate-keys --name {name} --keys {name}")
-        fingerprints.append(result.stdout.split()[2])
-        shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
-    return fingerprints
-
-
-def test_summary_says_what_the_trustees_tolerate(run_command):
-    fingerprints = add_trustees(run_command, ["anna", "ben", "chloe", "david"])
+def test_summary_says_what_the_trustees_tolerate(run_command, key_fingerprints):
     result = run_command(CREATE_COMMAND)
     expected_texts = [
         "Trustees: 4. Counting deposited ballots needs 3, so 1 may be lost.",
         "Malicious trustees tolerated: 1.",
         "Grace: 260 s",
         "the keys of 5 servers, together with 2 trustees or 9 voters",
-        *fingerprints,
+        *key_fingerprints,
     ]
     assert [text for text in expected_texts if text not in result.stdout] == []
     assert result.stderr == ""
 
 
 def test_threshold_of_all_trustees_causes_a_warning(run_command):
-    add_trustees(run_command, ["anna", "ben", "chloe", "david"], "trustee_threshold = 4")
+    edit_file("inventory.toml", '"david"]', '"david"]\ntrustee_threshold = 4')
     assert "the loss of any one trustee" in run_command(CREATE_COMMAND).stderr
 
 
 def test_unsafe_trustee_threshold_is_refused(run_command):
-    add_trustees(run_command, ["anna", "ben", "chloe", "david", "eva"], "trustee_threshold = 3")
+    edit_file("inventory.toml", '"david"]', '"david", "eva"]\ntrustee_threshold = 3')
+    generate_trustee_keys(run_command, "eva")
     assert "5 trustees need 4 to 5" in run_command(CREATE_COMMAND, 1).stderr
 
 
@@ -440,13 +433,11 @@ def test_unsafe_trustee_threshold_is_refused(run_command):
     ],
 )
 def test_wrong_trustee_key_file_is_refused(run_command, source, message):
-    add_trustees(run_command, ["anna", "ben"])
     shutil.copy(source, "public/anna.json")
     assert message in run_command(CREATE_COMMAND, 1).stderr
 
 
 def test_trustee_refuses_other_keys_and_erases_its_own_only_on_request(run_command):
-    add_trustees(run_command, ["anna", "ben"])
     run_command(CREATE_COMMAND)
     run_command("trustee generate-keys --name anna --keys other")
     for keys, message in ("other", "not belong to any trustee"), ("north-1", "is missing"):

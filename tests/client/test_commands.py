@@ -62,7 +62,7 @@ def ledger(tmp_path):
 
 
 async def test_vote_and_receipt_on_real_servers(tmp_path):
-    async with LocalCluster(tmp_path, server_count=3, roll_size=30) as cluster:
+    async with LocalCluster(tmp_path, server_count=3, roll_size=10) as cluster:
 
         async def run_in_thread(*arguments, stdin=None):
             return await asyncio.to_thread(
@@ -84,12 +84,12 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         )
         assert "no receipt" in (await run_in_thread("receipt", "--code", code)).stderr
         assert "no result yet" in (await run_in_thread("result")).stderr
-        assert "Turnout:  0 of 30" in (await run_in_thread("status")).stdout
+        assert "Turnout:  0 of 10" in (await run_in_thread("status")).stdout
 
         path = tmp_path / "receipt.json"
         clients = [
             VoterClient(manifest, key, cluster.get_credential(index), MemoryStateStore())
-            for index in range(1, 20)
+            for index in range(1, 10)
         ]
         vote, *results = await asyncio.gather(
             run_in_thread(
@@ -101,7 +101,7 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         assert vote.exit_code == 0 and "Your ballot is saved." in vote.stdout
         assert "Not saved yet" in vote.stderr and code not in vote.output
         summary = json.loads((await run_in_thread("receipt", path, "--json")).stdout)
-        assert (summary["voter_index"], summary["ballot_count"]) == (0, 20)
+        assert (summary["voter_index"], summary["ballot_count"]) == (0, 10)
         (cluster.election_directory / "roll.bin").unlink()
         foreign = await run_in_thread("receipt", "--code", UNKNOWN_CODE)
         assert foreign.exit_code == 1 and "not on the roll" in foreign.stderr
@@ -282,7 +282,7 @@ def test_resume_without_servers_saves_the_unconfirmed_receipt(ledger, tmp_path, 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_cast_that_cannot_store_its_choice_names_the_cause(
-    ledger, tmp_path, monkeypatch, is_interrupted
+    ledger, tmp_path, monkeypatch, caplog, is_interrupted
 ):
     def fail_write(_store, state):
         if is_interrupted and not has_stalled.is_set():
@@ -295,6 +295,7 @@ def test_cast_that_cannot_store_its_choice_names_the_cause(
     has_stalled, has_ended = threading.Event(), threading.Event()
     monkeypatch.setattr("ruvera.client.state_store.FileStateStore.save", fail_write)
     monkeypatch.setattr("ruvera.client.voter.LAST_WRITE_TIMEOUT_S", 0.01)
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 60 if is_interrupted else 1)
     code, choice = format_code(ledger.election.credentials[0]), ledger.manifest.options[1]
     # A shell's background job ignores SIGINT.
     previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
@@ -303,14 +304,15 @@ def test_cast_that_cannot_store_its_choice_names_the_cause(
     finally:
         has_ended.set()
         signal.signal(signal.SIGUSR1, previous_handler)
-    assert result.exit_code == 1
-    assert ("interrupted" if is_interrupted else "No space") in result.stderr
-    assert is_interrupted or "unknown whether a ballot with this code counts" in result.stderr
+    if is_interrupted:
+        assert result.exit_code == 1 and "interrupted" in result.stderr
+    else:  # The device would deposit, but no server answers.
+        assert result.exit_code == 3 and "No space" in caplog.text
 
 
 @pytest.mark.parametrize("is_prompted", [False, True])
 def test_resume_sends_no_choice_that_a_full_disk_failed_to_replace(
-    ledger, tmp_path, monkeypatch, is_prompted
+    ledger, tmp_path, monkeypatch, caplog, is_prompted
 ):
     def record_cast(device, choice):
         choices.append(choice)
@@ -324,12 +326,12 @@ def test_resume_sends_no_choice_that_a_full_disk_failed_to_replace(
     voter.cast_ballot(0)
     with open_file_store(tmp_path / "config/ruvera", ledger.manifest, 0) as store:
         store.save(voter.state)
+    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.1)
     with monkeypatch.context() as patch:
         patch.setattr(FileStateStore, "save", Mock(side_effect=OSError("No space left on device")))
-        assert "No space" in run_vote(label="Option 1").stderr
+        assert run_vote(label="Option 1").exit_code == 3 and "No space" in caplog.text
     choices, cast_ballot = [], Device.cast
     monkeypatch.setattr(Device, "cast", record_cast)
-    monkeypatch.setattr("ruvera.client.voter.CAST_TIMEOUT_S", 0.1)
     unconfirmed = run_vote("--resume")
     assert unconfirmed.exit_code == 1 and "Choose again" in unconfirmed.stderr and not choices
     assert run_vote("--resume", label="Option 1").exit_code == 3 and choices == [((1,),)]

@@ -15,7 +15,6 @@ from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.state_writer import WRITER_THREAD_NAME
 from ruvera.client.voter import VoterClient
-from ruvera.errors import RuveraError
 from ruvera.protocol import frames
 from ruvera.protocol.device import CAST_TIMEOUT_S, Device
 from ruvera.protocol.device_state import decode_device_state
@@ -493,7 +492,7 @@ def test_failover_after_the_deal_resumes_the_cluster(network, ledger):
     assert network.connections[1].sent[0].cluster_id == cluster.cluster_id
 
 
-def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
+def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger, caplog):
     class FullDiskStore(MemoryStateStore):
         def save(self, state):
             if decode_device_state(state).attempt.seat:
@@ -501,9 +500,9 @@ def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger):
 
     cluster = ScriptedCluster(start_voters(ledger, range(10)))
     connection = MockConnection([cluster.roster])
-    with pytest.raises(RuveraError, match="cannot save the device state: No space"):
-        network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
-    assert [type(frame) for frame in connection.sent] == [frames.Hello]
+    result = network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
+    assert result.reason == "no_receipt" and "cannot save the device state: No space" in caplog.text
+    assert {type(frame) for frame in connection.sent} == {frames.Hello}
 
 
 @pytest.mark.parametrize("live_region", [1, 2, 3])

@@ -60,7 +60,7 @@ async def test_documented_commands_work_on_a_terminal(tmp_path):
     lines = re.search(r"```sh\n(.*?)```", GUIDE, re.DOTALL)[1].splitlines()
     example = re.search(r"```python\n(.*?)```", GUIDE, re.DOTALL)[1]
     vote, *look_ups, result = (["-m", *shlex.split(line, comments=True)] for line in lines)
-    async with LocalCluster(tmp_path, server_count=3, roll_size=40) as cluster:
+    async with LocalCluster(tmp_path, server_count=3, roll_size=18) as cluster:
         await cluster.start(time.time(), time.time() + VOTING_PERIOD_S)
         await cluster.wait_until_open()
         choice = cluster.manifest.options[1] + "\n"
@@ -73,7 +73,7 @@ async def test_documented_commands_work_on_a_terminal(tmp_path):
         assert aborted[0] == 1 and "Aborted" in aborted[1]
         assert interrupted[0] == 1 and "--resume" in interrupted[1]
 
-        # Exactly ten voters, so that no cluster forms without the slowest.
+        # Exactly ten voters, so that no set forms without the slowest.
         outcomes = await asyncio.gather(
             run_python(vote, type_code(0) | {"Type your choice": choice}),
             run_python([*vote[:5], "--resume"], type_code(1) | {"Type your choice": choice}),

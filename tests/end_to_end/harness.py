@@ -21,8 +21,8 @@ from tests.end_to_end.breakpoint_server import BREAKPOINT_FILE, HIT_PREFIX
 
 REPOSITORY_ROOT = Path(__file__).parents[2]
 BREAKPOINT_TIMEOUT_S = 120
-# The largest closing reserve, and a remainder that is one short of a roster.
-MAX_RESERVED_VOTERS = 50 + 19
+# One exclusive deposit fewer than a set needs beside the reserve, and one fewer than a roster.
+MAX_RESERVED_VOTERS = 21 + 11
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,6 +37,7 @@ class Scenario:
     rows: Sequence[TraceRow]
     faults: Sequence[Fault] = ()
     server_count: int = 5
+    cluster_class: type[LocalCluster] = LocalCluster
     close_s: float | None = None
     coordinator_step: str | None = None
     has_outage: bool = False
@@ -131,6 +132,7 @@ def run_scenario(
         grace_s=compute_default_grace_s(scenario.rows),
     )
     simulation = Simulation(options, print_line)
+    simulation.cluster_class = scenario.cluster_class
     if scenario.coordinator_step is not None:
         simulation.cluster_class = BreakpointCluster
         simulation.injector_class = create_breakpoint_injector(scenario.coordinator_step)

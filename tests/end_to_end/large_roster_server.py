@@ -1,9 +1,12 @@
 """A server entry point whose lobby forms only rosters of the largest size."""
 
+from math import inf
+
 from ruvera.election.limits import MAX_CLUSTER_SIZE
-from ruvera.node.lobby import placement, seating
+from ruvera.node.lobby import placement, seating, standing_lobby
 from ruvera.simulator import server_main
 
 if __name__ == "__main__":
     placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = seating.ROSTER_SIZE = MAX_CLUSTER_SIZE
+    standing_lobby.ROSTER_WAIT_S = inf
     server_main.main()

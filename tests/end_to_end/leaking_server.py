@@ -7,11 +7,12 @@ from ruvera.simulator import server_main
 
 def install_leaks():
     forward_reply = MemberRelay.forward_reply
+    unsent_entries = [DecryptionShared(0, bytes(129))]
 
     def leak_reply(relay, frame):
         print(frame.hex(), flush=True)
-        if relay.voter_index == 0:
-            relay._context.replica.submit(encode_entry(DecryptionShared(0, bytes(129))))
+        while unsent_entries:
+            relay._context.replica.submit(encode_entry(unsent_entries.pop()))
         forward_reply(relay, frame)
 
     MemberRelay.forward_reply = leak_reply

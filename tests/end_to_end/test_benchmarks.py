@@ -29,7 +29,6 @@ def run_module(*arguments):
     ("command", "expected"),
     [
         ("ballot_cost --servers 5 --ballot eight-options --roll-size 400 --repeats 1", "attester"),
-        ("close_losses --voters 20 --seed-count 1 --processes 1", "exposure: 0 of 1"),
         ("closing --servers 5", "CPU of a server"),
         ("crypto_primitives", "verify_inclusion"),
         ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
@@ -50,7 +49,7 @@ def test_virtual_latency_serves_every_device(tmp_path):
         "benchmarks.virtual_latency", trace_path, "--servers", "4", "--window-s", "0", "10"
     )
     summary = json.loads(output)
-    assert (summary["devices"], summary["without_receipt"]) == (50, 0)
+    assert (summary["devices"], summary["uncounted"]) == (50, 0)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause", "cut"])
@@ -60,7 +59,7 @@ def test_virtual_latency_serves_every_device_through_a_fault(tmp_path, fault):
     output = run_module("benchmarks.virtual_latency", tmp_path / "trace.csv", *options.split())
     summary = json.loads(output)
     assert summary["devices"] > 100
-    assert summary["without_receipt"] == 0
+    assert summary["uncounted"] == 0
     assert summary["before_fault_s"] and summary["during_fault_s"]
 
 

@@ -12,6 +12,7 @@ from ruvera.client.voter import VoterClient
 from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import verify_receipt
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.end_to_end.deposits import RESERVE_SIZE, fill_reserve
 from tests.end_to_end.harness import extend_python_path
 from tests.support.questions import LARGEST, generate_answers
 
@@ -29,10 +30,13 @@ async def test_fifty_members_with_128_slots_get_receipts_and_exportable_evidence
     rng = Random(0)
     async with AsyncExitStack() as stack:
         stack.enter_context(extend_python_path())
-        cluster = LargeRosterCluster(tmp_path, 5, MAX_CLUSTER_SIZE, questions=LARGEST)
+        cluster = LargeRosterCluster(
+            tmp_path, 5, MAX_CLUSTER_SIZE + RESERVE_SIZE + 1, questions=LARGEST
+        )
         await stack.enter_async_context(cluster)
         await cluster.start(time.time(), time.time() + 3600)
         await cluster.wait_until_open()
+        await fill_reserve(cluster, generate_answers(LARGEST, rng))
         manifest, clients = cluster.manifest, []
         api = await stack.enter_async_context(ApiClient(manifest))
         election_key = await api.get_election_key()

@@ -91,7 +91,7 @@ async def test_five_of_eight_servers_obtain_the_result_only_after_recover(tmp_pa
 
 async def test_result_is_exact_with_one_malicious_replica(tmp_path):
     async with FaultyCluster(tmp_path, server_count=5, roll_size=VOTER_COUNT) as cluster:
-        # The malicious server can host the root lobby for the whole of a short grace.
+        # The malicious server can delay the deposits for the whole of a short grace.
         await cluster.start(time.time(), time.time() + VOTING_PERIOD_S, DEFAULT_GRACE_S)
         await cluster.wait_until_open()
         malicious_index = await find_follower(cluster)

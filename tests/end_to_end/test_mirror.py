@@ -55,14 +55,15 @@ def copy_directories(source, target):
         shutil.copytree(source / name, target / name)
 
 
-async def kill_servers(cluster):
-    for server in cluster.servers:
-        await server.kill()
+async def kill_processes(cluster):
+    """Kill the trustees too, since each is also a mirror."""
+    for process in cluster.processes:
+        await process.kill()
 
 
-async def start_servers(cluster):
-    for server in cluster.servers:
-        await server.start()
+async def start_processes(processes):
+    for process in processes:
+        await process.start()
 
 
 @pytest.fixture
@@ -80,16 +81,16 @@ async def test_snapshots_of_all_machines_lose_no_receipt(cluster, tmp_path):
     with start_ruvera(tmp_path, MIRROR_COMMAND):
         await wait_for_mirror(tmp_path, reachable_server_count=3, problem=None)
         assert "in use" in run_ruvera(tmp_path, MIRROR_COMMAND, expected_exit_code=1)
-    await kill_servers(cluster)
+    await kill_processes(cluster)
     copy_directories(tmp_path, tmp_path / "backup")
     with start_ruvera(tmp_path, MIRROR_COMMAND) as mirror:
-        await start_servers(cluster)
+        await start_processes(cluster.processes)
         await cluster.wait_until_open()
         await cast_ballots(cluster)
         await wait_for_mirror(tmp_path, ballot_count=VOTER_COUNT, missing_evidence_count=0)
-        await kill_servers(cluster)
+        await kill_processes(cluster)
         copy_directories(tmp_path / "backup", tmp_path)
-        await start_servers(cluster)
+        await start_processes(cluster.servers)
         await cluster.wait_until_open()
         async with ApiClient(cluster.manifest) as api:
             assert all([await api.get_receipt(index) for index in range(VOTER_COUNT)])
@@ -103,12 +104,12 @@ async def test_key_directories_and_a_mirror_yield_the_whole_record(cluster, tmp_
         await cast_ballots(cluster)
         set_clock(time.time() + 3 * VOTING_PERIOD_S)
         await wait_for_mirror(tmp_path, has_result=True, missing_evidence_count=0)
-        await kill_servers(cluster)
+        await kill_processes(cluster)
         for server in cluster.servers:
             shutil.rmtree(server.data_directory)
             directories = f"--keys {server.key_directory} --data {server.data_directory}"
             run_ruvera(tmp_path, f"recover --election election {directories} --yes")
-        await start_servers(cluster)
+        await start_processes(cluster.servers)
         await wait_for_result(cluster)
         run_ruvera(tmp_path, "export --election election --output record")
     run_ruvera(tmp_path, "export --election election --data mirror --output mirror-record")

@@ -55,7 +55,7 @@ async def test_ballots_of_the_command_are_counted_exactly_verified_and_certified
         client = VoterClient(cluster.manifest, None, credential, MemoryStateStore())
         return client.cast(ballots[voter_index])
 
-    # Exactly ten voters, so that no cluster forms without the slowest.
+    # Exactly ten voters, so that no set forms without the slowest.
     ballots = [draw_answers(QUESTIONS, Random(index)) for index in range(10)]
     async with LocalCluster(tmp_path, 3, 10, questions=QUESTIONS) as cluster:
         await cluster.start(time.time(), time.time() + VOTING_PERIOD_S, 15)

@@ -14,6 +14,7 @@ from ruvera.election.receipt import encode_receipt
 from ruvera.simulator.monitor import try_request
 from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera
+from tests.end_to_end.deposits import LARGE_ROLL_SIZE
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
 
@@ -75,12 +76,14 @@ async def test_each_reporter_exposes_a_rollback_and_the_certificate_lists_it(tmp
         return [item.code for item in status.blocker_details] == ["rollback"]
 
     stores = {index: MemoryStateStore() for index in range(VOTER_COUNT)}
-    async with FaultyCluster(tmp_path, server_count=5, roll_size=VOTER_COUNT) as cluster:
+    async with FaultyCluster(tmp_path, server_count=5, roll_size=LARGE_ROLL_SIZE) as cluster:
         await cluster.start(time.time(), time.time() + 3600)
         await cluster.wait_until_open()
         await cast_ballots(cluster, dict(list(stores.items())[:12]))
         await restart_servers(cluster, create_snapshot)
         receipts = await cast_ballots(cluster, dict(list(stores.items())[12:]))
+        for trustee in cluster.trustees:  # A running trustee would repair each rollback.
+            await trustee.kill()
         (tmp_path / "receipt.json").write_bytes(encode_receipt(receipts[0]))
         run_ruvera(tmp_path, f"status {OPTIONS}")
 

@@ -7,34 +7,17 @@ import time
 from contextlib import ExitStack
 
 from ruvera.client.api import ApiClient
-from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
 from ruvera.simulator.monitor import retry_request
 from ruvera.simulator.workload import Fault, TraceRow, write_rows
 from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera, start_ruvera, wait_for_output
+from tests.end_to_end.deposits import deposit_ballot
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
 
 VOTER_COUNT = 10
 VOTING_PERIOD_S = 3600
 TIMEOUT_S = 180
-
-
-async def deposit_ballot(cluster, voter_index):
-    """Cast, and leave as soon as the device has the proof of its deposit."""
-    deposited = asyncio.Event()
-    client = VoterClient(
-        cluster.manifest,
-        None,
-        cluster.get_credential(voter_index),
-        MemoryStateStore(),
-        on_progress=lambda progress: progress.deposit_proof and deposited.set(),
-    )
-    cast = asyncio.create_task(client.cast(int(voter_index < 7)))
-    await asyncio.wait_for(deposited.wait(), TIMEOUT_S)
-    cast.cancel()
-    await asyncio.wait([cast])
 
 
 async def wait_for_completion(status_path):
@@ -47,13 +30,14 @@ async def test_three_trustees_count_all_deposits_after_the_close(tmp_path, monke
     monkeypatch.chdir(tmp_path)
     set_clock(time.time())
     with extend_python_path(), ExitStack() as stack:
-        async with FaultyCluster(tmp_path, 3, 2 * VOTER_COUNT, trustee_count=4) as cluster:
+        async with FaultyCluster(tmp_path, 3, 2 * VOTER_COUNT) as cluster:
             await cluster.start(time.time(), time.time() + VOTING_PERIOD_S)
             for trustee in cluster.trustees:
                 await trustee.kill()
             await cluster.wait_until_open()
             for voter_index in range(VOTER_COUNT):
-                await deposit_ballot(cluster, voter_index)
+                credential = cluster.get_credential(voter_index)
+                await deposit_ballot(cluster.manifest, credential, int(voter_index < 7))
             assert "is deposited" in run_ruvera(
                 tmp_path, "receipt --election election --voter 0", 1
             )

@@ -10,7 +10,9 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.end_to_end.deposits import RESERVE_SIZE
 from tests.end_to_end.harness import Scenario, run_scenario
+from tests.end_to_end.peer_server import PeerCluster
 from tests.end_to_end.traces import create_burst
 
 
@@ -21,19 +23,22 @@ def test_every_voter_of_a_burst_gets_a_receipt(tmp_path, voter_count):
     assert result.summary["receipt_count"] == voter_count
 
 
-def test_nine_voters_are_told_to_vote_again_and_nothing_is_stored(tmp_path):
+def test_nine_depositors_are_told_of_the_close_and_no_ballot_is_stored(tmp_path):
     result = run_scenario(Scenario(rows=create_burst(9), server_count=3), tmp_path)
-    assert result.summary["outcomes"] == {"vote_again": 9}
+    assert result.summary["outcomes"] == {"closed": 9}
+    assert all(history.deposit_s for history in result.histories)
+    assert result.summary["uncounted_by_cause"] == {"too_few_voters": 9}
     assert (result.summary["stored_ballot_count"], result.summary["violations"]) == (0, [])
 
 
 def test_dropout_at_any_frame_costs_clustermates_no_second_attempt(tmp_path):
-    rows = [replace(row, rtt_ms=200) for row in create_burst(32)]
+    rows = create_burst(40 + RESERVE_SIZE)
+    rows[:40] = [replace(row, arrival_s=3, rtt_ms=200) for row in rows[:40]]
     rows[:8] = [replace(row, vanish_at=index / 8) for index, row in enumerate(rows[:8])]
     rows[7] = replace(rows[7], return_after_s=1)
-    result = run_scenario(Scenario(rows=rows, server_count=3), tmp_path)
+    result = run_scenario(Scenario(rows=rows, server_count=3, cluster_class=PeerCluster), tmp_path)
     assert result.list_failures() == []
-    assert [item.outcome for item in result.histories] == ["vanished"] * 7 + ["receipt"] * 25
+    assert [item.outcome for item in result.histories] == ["vanished"] * 7 + ["receipt"] * 45
     assert {len(history.commitments) for history in result.histories} == {1}
 
 

@@ -8,7 +8,6 @@ from pathlib import Path
 from unittest.mock import patch
 
 import msgspec
-from ruvera.node.lobby.seating import SLOW_RESPONSE_TIME_S
 
 from ruvera.client.amendments import AmendmentSubmission
 from ruvera.client.state_store import MemoryStateStore
@@ -16,13 +15,16 @@ from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.ballot_layout import Choice
-from ruvera.election.credentials import Credential, format_code
-from ruvera.election.manifest import Manifest, ServerInfo, encode_manifest, load_manifest
+from ruvera.election.credentials import format_code
+from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
+from ruvera.node.lobby.tickets import SLOW_RESPONSE_TIME_S
 from ruvera.page import local_server
 from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.serialization import encode
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.end_to_end.deposits import deposit_ballot, fill_reserve
+from tests.end_to_end.peer_server import PeerCluster
 from tests.page.ballot_types import BALLOT_TYPES
 from tests.page.election_controller import ElectionController, cast_ballots
 from tests.support.amendments import sign_next_amendment
@@ -32,23 +34,7 @@ HELP_CONTACT = "Call 555 0100, or write to <help@example.org>."
 ORGANIZATION = "Riverside <Housing> Cooperative"
 GRACE_S = 30
 AMENDMENT_TIMEOUT_S = 60
-DEPOSIT_TIMEOUT_S = 60
 ROLL_SIZE = 400
-
-
-async def deposit_ballot(manifest: Manifest, credential: Credential, choice: Choice) -> None:
-    proven = asyncio.Event()
-    client = VoterClient(
-        manifest,
-        None,
-        credential,
-        MemoryStateStore(),
-        on_progress=lambda progress: progress.deposit_proof and proven.set(),
-    )
-    cast = asyncio.create_task(client.cast(choice))
-    await asyncio.wait_for(proven.wait(), DEPOSIT_TIMEOUT_S)
-    cast.cancel()
-    await asyncio.wait([cast])
 
 
 class Controller(ElectionController):
@@ -145,11 +131,11 @@ async def run_election(
     option_count: int,
     duration_s: int,
     ballot_type: str = "",
-    trustee_count: int = 0,
+    mode: str = "peers",
 ) -> None:
-    async with LocalCluster(
-        directory, server_count, ROLL_SIZE, option_count, trustee_count=trustee_count
-    ) as cluster:
+    """The `mode` "peers" fills the reserve with votes for option 0; "deposits" changes nothing."""
+    cluster_class = {"peers": PeerCluster, "deposits": LocalCluster}[mode]
+    async with cluster_class(directory, server_count, ROLL_SIZE, option_count) as cluster:
         template_path = directory / "prepared/manifest-template.json"
         template = msgspec.structs.replace(
             load_manifest(template_path),
@@ -163,6 +149,9 @@ async def run_election(
         template_path.write_bytes(encode_manifest(template))
         await cluster.start(int(time.time()), int(time.time()) + duration_s, GRACE_S)
         await cluster.wait_until_open()
+        if mode == "peers":
+            answers = [range(max(1, item.min_choices)) for item in cluster.manifest.questions]
+            await fill_reserve(cluster, tuple(map(tuple, answers)))
         controller = Controller(cluster)
         with patch.object(local_server, "open_websocket", controller.open_intercepted_websocket):
             async with local_server.serve_local_site(cluster.manifest) as site_url:
@@ -171,5 +160,5 @@ async def run_election(
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory(prefix="ruvera-browser-") as temporary_directory:
-        arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:5], *map(int, sys.argv[5:])]
+        arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:]]
         asyncio.run(run_election(Path(temporary_directory), *arguments))

@@ -2,19 +2,25 @@
 
 import asyncio
 import ssl
-from collections.abc import Callable
-from contextlib import AsyncExitStack
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AsyncExitStack, ExitStack, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
 from ruvera.election.identity import save_identity
+from ruvera.election.receipt import Receipt
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.process import ServerOptions, load_configuration, start_components
 from ruvera.server.storage import initialize_data_directory
 from ruvera.simulator.processes import reserve_port
+from ruvera.trustee.keys import save_trustee_keys
+from tests.end_to_end.commands import start_ruvera
+from tests.end_to_end.deposits import RESERVE_SIZE, deposit_ballot
 from tests.support.elections import HOST, create_test_election
 
 TIMEOUT_S = 60
@@ -50,7 +56,8 @@ class Response(NamedTuple):
 class Deployment:
     """The directories of an election, whose servers can run on the test's event loop."""
 
-    def __init__(self, directory: Path, server_count: int, trustee_count: int = 0) -> None:
+    def __init__(self, directory: Path, server_count: int, trustee_count: int = 4) -> None:
+        self._directory = directory
         self._reservations = [reserve_port(HOST) for _ in range(2 * server_count)]
         ports = [item.getsockname()[1] for item in self._reservations]
         self.election = create_test_election(
@@ -93,6 +100,36 @@ class Deployment:
         for index in range(len(self.options)):
             await self.wait_for_status("/v1/election-key", index)
             await self.wait_for_status("/readyz", index)
+
+    async def cast_ballots(
+        self, choices: Sequence[int], region: int | None = None
+    ) -> list[Receipt]:
+        """Cast for the first members. Return the receipts of all but the last RESERVE_SIZE."""
+        votes = list(zip(self.election.credentials, choices, strict=False))
+        await asyncio.gather(
+            *(deposit_ballot(self.manifest, *vote) for vote in votes[-RESERVE_SIZE:])
+        )
+        casts = (
+            VoterClient(self.manifest, None, item, MemoryStateStore(), region=region).cast(choice)
+            for item, choice in votes[:-RESERVE_SIZE]
+        )
+        receipts = [result.receipt for result in await asyncio.gather(*casts)]
+        assert all(receipts)
+        return receipts
+
+    @contextmanager
+    def run_trustees(self) -> Iterator[None]:
+        """Run the fewest trustees that can count the reserve, as processes."""
+        with ExitStack() as stack:
+            for index in range(self.manifest.trustee_threshold):
+                name, keys = (
+                    self.manifest.trustees[index].name,
+                    self.election.trustee_identities[index],
+                )
+                save_trustee_keys(name, self._directory / name, keys)
+                arguments = f"trustee run --election election --keys {name} --data {name}-data"
+                stack.enter_context(start_ruvera(self._directory, arguments))
+            yield
 
     async def close(self) -> None:
         await self.session.close()

@@ -4,7 +4,6 @@ import time
 import zipfile
 from contextlib import closing
 from io import BytesIO
-from random import Random
 
 import aiohttp
 import msgspec
@@ -14,8 +13,6 @@ from prometheus_client.parser import text_string_to_metric_families
 from ruvera.api.responses import LedgerPage, RollMembership
 from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
-from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
 from ruvera.election.manifest import encode_manifest
@@ -34,6 +31,7 @@ from ruvera.server.storage import initialize_data_directory
 from tests.server.support import wait_until
 
 BALLOT_COUNT = 24
+PEER_COUNT = 12
 LEDGER_PATHS = [
     *(f"/v1/{name}" for name in ("election-key", "turnout", "ledger", "checkpoint", "subtotals")),
     *(
@@ -50,17 +48,16 @@ async def fetch_body(deployment, path, body_type):
 async def cast_ballots(deployment):
     """Open the election and cast BALLOT_COUNT ballots, a third of them for option 1."""
     await deployment.open_election()
-    manifest, credentials = deployment.manifest, deployment.election.credentials
-    proven = await fetch_body(deployment, "/v1/election-key", ProvenEntry)
-    key = verify_election_key(manifest, proven)
-    clients = [
-        VoterClient(manifest, key, credentials[index], MemoryStateStore(), rng=Random(index))
-        for index in range(BALLOT_COUNT)
-    ]
-    results = await asyncio.gather(
-        *(client.cast(int(index % 3 == 0)) for index, client in enumerate(clients))
-    )
-    assert all(result.receipt for result in results)
+    await deployment.cast_ballots([int(index % 3 == 0) for index in range(BALLOT_COUNT)])
+
+
+async def wait_for_results(deployment, monkeypatch):
+    """Move the servers' clocks past the close, and return each server's result."""
+    closes_at_s = deployment.manifest.closes_at_s
+    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
+    with deployment.run_trustees():
+        indexes = range(deployment.manifest.server_count)
+        return [(await deployment.wait_for_status("/v1/result", i)).document for i in indexes]
 
 
 @pytest.mark.parametrize("server_count", [3])
@@ -77,9 +74,10 @@ async def test_server_that_has_not_caught_up_serves_no_ledger_data(deployment):
     assert b"ruvera_stored_ballots" not in (await deployment.send_request("/metrics")).body
 
 
-async def test_manifest_and_roll_are_served_exactly(deployment):
+async def test_manifest_key_and_roll_are_served_exactly(deployment):
     await deployment.open_election()
     manifest = deployment.manifest
+    verify_election_key(manifest, await fetch_body(deployment, "/v1/election-key", ProvenEntry))
     assert (await deployment.send_request("/v1/manifest")).body == encode_manifest(manifest)
     assert (await deployment.send_request("/v1/roll")).body == deployment.election.roll.data
     membership = await fetch_body(deployment, "/v1/roll/7", RollMembership)
@@ -132,7 +130,7 @@ async def test_ledger_pages_hash_to_the_checkpoint(deployment, monkeypatch, max_
 @pytest.mark.parametrize("server_count", [3])
 async def test_election_from_cast_to_verified_record(deployment, tmp_path, monkeypatch):
     await cast_ballots(deployment)
-    for index in range(BALLOT_COUNT):
+    for index in range(PEER_COUNT):
         receipt = decode_receipt((await deployment.wait_for_status(f"/v1/receipts/{index}")).body)
         details = verify_receipt(deployment.manifest, receipt)
         subtotals = (await deployment.send_request("/v1/subtotals")).document["subtotals"]
@@ -143,20 +141,19 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     copies = {(await deployment.wait_for_status(evidence_path, index)).body for index in range(3)}
     assert len(copies) == 1
     samples = (await deployment.send_request("/v1/turnout")).document["samples"]
-    assert (samples[0]["ballot_count"], samples[-1]["ballot_count"]) == (0, BALLOT_COUNT)
+    assert (samples[0]["ballot_count"], samples[-1]["ballot_count"]) == (0, PEER_COUNT)
     metrics_text = (await deployment.send_request("/metrics")).body.decode()
     metrics = {item.name: item.samples[0] for item in text_string_to_metric_families(metrics_text)}
-    assert metrics["ruvera_stored_ballots"].value == BALLOT_COUNT
+    assert metrics["ruvera_stored_ballots"].value == PEER_COUNT
     for path in ("/v1/result", "/v1/record"):
         assert (await deployment.send_request(path)).error == (409, "not_available")
 
-    closes_at_s = deployment.manifest.closes_at_s
-    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
-    for index in range(3):
-        assert (await deployment.wait_for_status("/v1/result", index)).document["counts"] == [16, 8]
-    result = (await deployment.send_request("/v1/result")).document
+    result, *other_results = await wait_for_results(deployment, monkeypatch)
+    assert [item["counts"] for item in (result, *other_results)] == [[16, 8]] * 3
     status = (await deployment.send_request("/v1/status")).document
-    assert result["grace_ended_at_s"] == status["grace_ended_at_s"] > closes_at_s
+    assert (
+        result["grace_ended_at_s"] == status["grace_ended_at_s"] > deployment.manifest.closes_at_s
+    )
     assert (result["grace_ballot_count"], status["period"]) == (0, "closed")
     assert (status["good_key_share_count"], status["electorate_size"]) == (3, 30)
     (tmp_path / "record.zip").write_bytes((await deployment.send_request("/v1/record")).body)
@@ -194,10 +191,7 @@ async def test_record_marks_no_evidence_as_lost_while_its_holders_time_out(
     deployment, monkeypatch, tmp_path
 ):
     await cast_ballots(deployment)
-    closes_at_s = deployment.manifest.closes_at_s
-    monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
-    for index in range(3):
-        await deployment.wait_for_status("/v1/result", index)
+    await wait_for_results(deployment, monkeypatch)
     subtotal = (await deployment.send_request("/v1/subtotals")).document["subtotals"][0]
     with monkeypatch.context() as patch:
         patch.setattr("ruvera.node.evidence.fetcher.REQUEST_TIMEOUT_S", 0.05)

@@ -2,15 +2,12 @@
 
 import asyncio
 import time
-from random import Random
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from ruvera.client.amendments import AmendmentSubmission
-from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Append
@@ -78,22 +75,18 @@ async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypat
 
     revocation = msgspec.json.encode(sign_change(AmendmentKind.REVOKE))
     await commit_amendment(sign_change(AmendmentKind.REISSUE, OFFICER_KEY.public_key))
-    clients = [
-        VoterClient(manifest, None, item, MemoryStateStore(), region=gateway, rng=Random(index))
-        for index, item in enumerate(deployment.election.credentials[:BALLOT_COUNT])
-    ]
-    results = await asyncio.gather(*(client.cast(0) for client in clients))
-    assert all(result.receipt for result in results)
+    receipts = await deployment.cast_ballots([0] * BALLOT_COUNT, region=gateway)
     closes_at_s = manifest.closes_at_s
     monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
-    await deployment.wait_for_status("/v1/result", gateway)
+    with deployment.run_trustees():
+        await deployment.wait_for_status("/v1/result", gateway)
     async with asyncio.timeout(TIMEOUT_S):
         while (await fetch_status(follower))["period"] == "open":
             await asyncio.sleep(0.05)
 
     assert (await fetch_status(follower))["has_quorum"]
     names = ("receipts/0", f"roll/{AMENDED_VOTER}", "roll/0", "voted", "amendments", "recovery")
-    names += (f"evidence/{verify_receipt(manifest, results[0].receipt).cluster_id.hex()}",)
+    names += (f"evidence/{verify_receipt(manifest, receipts[0]).cluster_id.hex()}",)
     status_codes = await asyncio.gather(
         *(fetch_status_code(f"/v1/{name}") for name in (*names, "result", "record")),
         fetch_status_code("/v1/amendments", revocation),

@@ -11,14 +11,17 @@ from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.workload import TraceRow
 
 CLOSE_S = 100
+GRACE_S = 25
 TIMELY_COUNT = 12
 
 
 @pytest.mark.parametrize("reading_s", [None, 0.001])
 async def test_device_that_starts_after_close_began_at_the_time_of_its_row(tmp_path, reading_s):
-    async with LocalCluster(tmp_path, server_count=1, roll_size=20, seed=1) as cluster:
+    async with LocalCluster(
+        tmp_path, server_count=1, roll_size=TIMELY_COUNT + 1, seed=1
+    ) as cluster:
         closes_at_s = time.time()
-        await cluster.start(closes_at_s - CLOSE_S, closes_at_s, 120)
+        await cluster.start(closes_at_s - CLOSE_S, closes_at_s, GRACE_S)
         await cluster.wait_until_open()
         async with ApiClient(cluster.manifest) as api:
             key = await api.get_election_key()

@@ -267,7 +267,11 @@ class LedgerBuilder:
         holders = tuple(range(compute_holder_count(self.manifest)))
         # An abort may suspend the coordinator, so the next server takes over.
         coordinator = self.state.abort_count % self.manifest.server_count
-        entry = entries.ClusterOpened(cluster_id, coordinator, tuple(voters), holders)
+        voters = tuple(voters)
+        keys = filter(None, map(self.state.amendments.get_granted_key, voters))
+        entry = entries.ClusterOpened(
+            cluster_id, coordinator, voters, holders, granted_keys=tuple(keys)
+        )
         assert self.append_signed_entry(entry, coordinator).is_accepted
         return cluster_id
 

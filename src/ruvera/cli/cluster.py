@@ -161,8 +161,7 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
         click.echo(f"Vote: ruvera vote --election {cluster.election_directory}")
         click.echo(f"Stop: ruvera cluster stop --directory {directory}")
         if not options.has_neighbors:
-            voters = "other voters" if options.trustee_count else "concurrent voters"
-            click.echo(f"A receipt needs {voters}; --neighbors simulates them.")
+            click.echo("A receipt needs other voters; --neighbors simulates them.")
         click.echo(_READY_MESSAGE)
         await run_neighbors(cluster, options.voter_count)
         await asyncio.Event().wait()

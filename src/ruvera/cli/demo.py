@@ -100,9 +100,8 @@ def _run_simulated_demo(
     ]
     rows = dict(enumerate(generate_trace(steps, profile, Random())))
     click.echo(f"{voter_count} devices will vote, and about {profile.dropout_share:.0%} vanish.")
-    if trustee_count:
-        rows[len(rows)] = _build_lone_row(rows[len(rows) - 1], voter_count, profile)
-        click.echo(f"One more member votes alone afterwards, and leaves after {_LONE_STAY_S} s.")
+    rows[len(rows)] = _build_lone_row(rows[len(rows) - 1], voter_count, profile)
+    click.echo(f"One more member votes alone afterwards, and leaves after {_LONE_STAY_S} s.")
     options = SimulationOptions(
         server_count=server_count,
         trustee_count=trustee_count,
@@ -113,8 +112,7 @@ def _run_simulated_demo(
     )
     result = run_interruptibly(Simulation(options, click.echo).run())
     _print_results(result.manifest, result.results)
-    if trustee_count:
-        _print_lone_outcome(result.histories[-1], result.subtotals)
+    _print_lone_outcome(result.histories[-1], result.subtotals)
     support.print_figures(result.summary)
     click.echo()
     support.print_verdict(result.summary)

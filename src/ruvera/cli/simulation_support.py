@@ -12,6 +12,7 @@ from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MAX_TRUSTEE_COUNT
 from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.simulator.checker import PROMISES, Violation
+from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT, MIN_TRUSTEE_COUNT
 from ruvera.simulator.questions import read_questions
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.uncounted import select_unpermitted_causes
@@ -19,7 +20,6 @@ from ruvera.simulator.workload import MAX_DURATION_S
 from ruvera.text.count_format import format_count
 
 MAX_LOCAL_SERVER_COUNT = 400
-DEFAULT_TRUSTEE_COUNT = 4
 
 
 class FiniteRange(click.FloatRange):
@@ -73,7 +73,7 @@ option_count_option = click.option(
 trustees_option = click.option(
     "--trustees",
     "trustee_count",
-    type=click.IntRange(0, MAX_TRUSTEE_COUNT),
+    type=click.IntRange(MIN_TRUSTEE_COUNT, MAX_TRUSTEE_COUNT),
     default=DEFAULT_TRUSTEE_COUNT,
     help="Trustees, who count the ballots of members who find no cluster.",
 )

@@ -86,12 +86,10 @@ def encode_line_fields(line: LedgerLine, entry_version: int) -> tuple[bytes, byt
 
 
 def convert_verdict_to_json(verdict: bytes) -> dict[str, Any]:
-    """Return the readable form of the encoded `verdict`, which omits the same empty fields."""
+    """Return the readable form of the encoded `verdict`, which likewise omits empty `conflicts`."""
     fields: dict[str, Any] = convert_to_json(decode_verdict(verdict))
-    for name in ("members_digest", "conflicts"):
-        if fields[name]:
-            break
-        del fields[name]
+    if not fields["conflicts"]:
+        del fields["conflicts"]
     return fields
 
 

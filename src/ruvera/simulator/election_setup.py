@@ -34,6 +34,8 @@ from ruvera.errors import InputError
 from ruvera.simulator.workload import REGION_COUNT
 from ruvera.trustee.keys import create_trustee_keys
 
+DEFAULT_TRUSTEE_COUNT = 4
+MIN_TRUSTEE_COUNT = 2
 _TEMPLATE_FILE = "manifest-template.json"
 _REGION_NAMES = ("north", "east", "south", "west")
 
@@ -80,6 +82,8 @@ def prepare_election(
     has_trustee_key: bool = False,
 ) -> None:
     """Write the roll, fresh keys and the manifest template to an empty directory."""
+    if trustee_count < MIN_TRUSTEE_COUNT:
+        raise InputError(f"trustee_count is {trustee_count}, expected at least {MIN_TRUSTEE_COUNT}")
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
             election_id=roll.election_id,
@@ -92,7 +96,7 @@ def prepare_election(
             region_names=_REGION_NAMES[: 1 + max((item.region for item in addresses), default=0)],
             servers=tuple(_create_server(directory, *item) for item in enumerate(addresses)),
             trustees=tuple(_create_trustee(directory, index) for index in range(trustee_count)),
-            trustee_threshold=trustee_count and compute_min_trustee_threshold(trustee_count),
+            trustee_threshold=compute_min_trustee_threshold(trustee_count),
         )
         (directory / _TEMPLATE_FILE).write_bytes(encode_manifest(template))
         roll.write(directory / ROLL_FILE)

@@ -13,6 +13,7 @@ from ruvera.election.question import Question
 from ruvera.server.admission import raise_descriptor_limit
 from ruvera.server.storage import initialize_data_directory
 from ruvera.simulator.election_setup import (
+    DEFAULT_TRUSTEE_COUNT,
     ServerAddress,
     derive_credential,
     derive_roll,
@@ -54,7 +55,7 @@ class LocalCluster:
         seed: int = 0,
         log_directory: Path | None = None,
         questions: Sequence[Question] = (),
-        trustee_count: int = 0,
+        trustee_count: int = DEFAULT_TRUSTEE_COUNT,
         has_trustee_key: bool = False,
     ) -> None:
         self.directory = directory

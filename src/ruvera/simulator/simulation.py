@@ -19,6 +19,7 @@ from ruvera.election.record import LEDGER_FILE
 from ruvera.election.record_lines import LedgerLine
 from ruvera.errors import InputError, RuveraError
 from ruvera.simulator.checker import Violation, check_history, index_ballots
+from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT
 from ruvera.simulator.faults import FaultInjector
 from ruvera.simulator.history import DeviceHistory, ServerResult, StoredSubtotal
 from ruvera.simulator.local_cluster import LocalCluster
@@ -58,7 +59,7 @@ class SimulationOptions:
     grace_s: float | None = None
     roll_size: int | None = None
     worker_count: int | None = None
-    trustee_count: int = 0
+    trustee_count: int = DEFAULT_TRUSTEE_COUNT
     seed: int = 0
     has_trustee_key: bool = False
 

@@ -24,10 +24,7 @@ class KeyStep(StrEnum):
 
 
 class TurnoutReport(Struct, frozen=True):
-    """What the holder confirms about a verified total. The digests are hexadecimal.
-
-    `dropped_entry_count` entries were in this trustee's mirror until a recovery replaced them.
-    """
+    """What the holder confirms about a verified total. The digests are hexadecimal."""
 
     manifest_digest: str
     closing_root: str
@@ -36,7 +33,6 @@ class TurnoutReport(Struct, frozen=True):
     uncounted_deposit_count: int
     amendment_count: int
     recovery_count: int
-    dropped_entry_count: int
     rollback_count: int
     closes_at_s: float
 
@@ -50,7 +46,7 @@ class KeyStatus(Struct, frozen=True):
     awaited_trustees: tuple[str, ...] = ()
 
 
-def build_turnout_report(state: ElectionState, dropped_entry_count: int) -> TurnoutReport:
+def build_turnout_report(state: ElectionState) -> TurnoutReport:
     """Return the report on the closed `state`."""
     return TurnoutReport(
         manifest_digest=state.manifest.digest.hex(),
@@ -60,7 +56,6 @@ def build_turnout_report(state: ElectionState, dropped_entry_count: int) -> Turn
         uncounted_deposit_count=state.deposits.uncounted_count,
         amendment_count=len(state.amendments.entries),
         recovery_count=len(state.recoveries),
-        dropped_entry_count=dropped_entry_count,
         rollback_count=len(state.rollbacks),
         closes_at_s=state.closes_at_s,
     )

@@ -38,7 +38,11 @@ class _PublicKeysFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def create_trustee_keys(name: str, key_directory: Path, rng: Random) -> TrusteeInfo:
     """Write fresh keys to `key_directory`, which must be missing or empty."""
-    keys = generate_trustee_identity(rng)
+    return save_trustee_keys(name, key_directory, generate_trustee_identity(rng))
+
+
+def save_trustee_keys(name: str, key_directory: Path, keys: TrusteeIdentity) -> TrusteeInfo:
+    """Write `keys` to `key_directory`, which must be missing or empty."""
     info = keys.build_trustee_info(name)
     secret_file = _SecretKeysFile(
         KEYS_VERSION, keys.signing_key.seed, keys.exchange_key.to_bytes(SCALAR_SIZE)

@@ -1,4 +1,4 @@
-/** Members who vote alone in an election with trustees. */
+/** Members who vote alone. */
 
 import { decode } from "@msgpack/msgpack";
 import type { Page } from "playwright-core";
@@ -13,18 +13,16 @@ import {
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
-import { CLUSTER_SIZE, startElection, startSuite } from "../support/election.ts";
+import { CLUSTER_SIZE, RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
-const TRUSTEE_COUNT = 4;
-const RESERVE_SIZE = 12;
 const PYTHON_VOTER_COUNT = 8;
 const COUNTED_ELECTION_DURATION_S = 60;
 const MOTION_COUNT = 13;
 const DEPOSITED = "Your ballot is deposited";
 const PENDING = "No receipt yet";
 
-const { browser, election } = await startSuite({ trusteeCount: TRUSTEE_COUNT });
+const { browser, election } = await startSuite({ mode: "deposits" });
 
 async function depositChoice(page: Page, link: string): Promise<void> {
   await reviewChoice(page, link, 1);
@@ -54,7 +52,7 @@ test("a member deposits the reference ballot, leaves, and gets the receipt in a 
   ]);
   const counted = await startElection({
     ballotType: "reference",
-    trusteeCount: TRUSTEE_COUNT,
+    mode: "deposits",
     durationS: COUNTED_ELECTION_DURATION_S,
   });
   onTestFinished(counted.stop);

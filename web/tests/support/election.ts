@@ -11,6 +11,8 @@ import { serveDirectory } from "./static-host.ts";
 export const QUESTION = "Should the federation install solar panels on its buildings?";
 /** The smallest lobby that forms a roster without a long wait. */
 export const CLUSTER_SIZE = 20;
+/** The deposits that precede the first cluster. In the mode "peers", each is for option 0. */
+export const RESERVE_SIZE = 12;
 
 interface Description {
   siteUrl: string;
@@ -28,7 +30,8 @@ export async function startElection({
   durationS = 86_400,
   // A key of BALLOT_TYPES in tests/page/ballot_types.py, which replaces `optionCount`.
   ballotType = "",
-  trusteeCount = 0,
+  // "peers" keeps a cast in the lobby until a cluster is full. "deposits" has unmodified servers.
+  mode = "peers",
   moduleName = "tests.page.browser_election",
   checkoutDirectory = REPOSITORY_DIRECTORY,
 } = {}) {
@@ -38,7 +41,7 @@ export async function startElection({
       serverCount,
       optionCount,
       durationS,
-      ...(ballotType || trusteeCount ? [ballotType, trusteeCount] : []),
+      ...(ballotType || mode !== "peers" ? [ballotType, mode] : []),
     ],
     checkoutDirectory,
   );
