@@ -67,11 +67,11 @@ async def test_documented_commands_work_on_a_terminal(tmp_path):
         aborted, interrupted = await asyncio.gather(
             run_python(vote, type_code(0) | {"Type your choice": CONTROL_C}),
             run_python(
-                vote, type_code(1) | {"Type your choice": choice, "other voters": CONTROL_C}
+                vote, type_code(1) | {"Type your choice": choice, "Ctrl-C leaves": CONTROL_C}
             ),
         )
         assert aborted[0] == 1 and "Aborted" in aborted[1]
-        assert interrupted[0] == 1 and "--resume" in interrupted[1]
+        assert interrupted[0] == 3 and "`ruvera receipt`" in interrupted[1]
 
         # Exactly ten voters, so that no set forms without the slowest.
         outcomes = await asyncio.gather(

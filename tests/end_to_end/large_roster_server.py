@@ -3,10 +3,10 @@
 from math import inf
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE
-from ruvera.node.lobby import placement, seating, standing_lobby
+from ruvera.node.lobby import lobby, placement
 from ruvera.simulator import server_main
 
 if __name__ == "__main__":
-    placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = seating.ROSTER_SIZE = MAX_CLUSTER_SIZE
-    standing_lobby.ROSTER_WAIT_S = inf
+    placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = MAX_CLUSTER_SIZE
+    lobby.ROSTER_WAIT_S = inf
     server_main.main()

@@ -6,7 +6,7 @@ A cast gets no deposit for its age, as in an overload, and the reserve is never 
 from math import inf
 
 from ruvera.node.gateway import cast_deposits
-from ruvera.node.lobby import exclusive_requests, standing_lobby
+from ruvera.node.lobby import exclusive_requests, lobby
 from ruvera.simulator import server_main
 from ruvera.simulator.local_cluster import LocalCluster
 
@@ -21,5 +21,5 @@ if __name__ == "__main__":
     cast_deposits.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
     exclusive_requests.TURNOVER_AGE_S = exclusive_requests.CLOSING_TURNOVER_AGE_S = DAY_S
     exclusive_requests.SLOW_DEVICE_EXTRA_COUNT = 0
-    standing_lobby.ROSTER_WAIT_S = inf
+    lobby.ROSTER_WAIT_S = inf
     server_main.main()

@@ -112,15 +112,25 @@ def is_pad_proof_valid(layout, context, sealed_pad, proof):
     return hash_fields("pad-proof", seed, encode_points(points)).startswith(proof[:CHALLENGE_SIZE])
 
 
+def decode_draft(draft):
+    """Return each member's header and ballot, and a peer cluster's commitment to their sum."""
+    match msgpack.decode(draft):
+        case ["set", _, _, deposits]:
+            return [join for join, *_ in deposits], None
+        case [_, _, headers, dealers, commitments]:
+            members = [(headers[position - 1], ballot) for position, ballot, *_ in dealers]
+            return members, decode_points(commitments)[0]
+
+
 @cache
 def evaluate_evidence(layout, evidence):
     """Return the violations of `evidence`, and the fields of the subtotal that it yields."""
     draft, completion = msgpack.decode(evidence)
-    _, _, headers, dealers, commitments = msgpack.decode(draft)
+    members, remainder_point = decode_draft(draft)
     opening = decode_scalars(msgpack.decode(completion)[1])
     violations, digests, pads, terms = [], {}, [], []
-    for position, (commitment, validity_proof, sealed_pad, pad_proof), *_ in dealers:
-        voter_index, _, signing_key, *_ = headers[position - 1]
+    for header, (commitment, validity_proof, sealed_pad, pad_proof) in members:
+        voter_index, _, signing_key, *_ = header
         context = hash_fields("ballot-context", layout.manifest_digest, voter_index, signing_key)
         if not is_validity_proof_valid(layout, context, commitment, validity_proof):
             violations.append(f"the validity proof of voter {voter_index} is false")
@@ -131,7 +141,7 @@ def evaluate_evidence(layout, evidence):
         pads.append(ciphertexts)
         terms += [(1, PublicKey(commitment)), (-1, vector)]
     opened_point = sum_products(list_vector_terms(layout, opening))
-    if not opened_point == sum_products(terms) == decode_points(commitments)[0]:
+    if not opened_point == sum_products(terms) == (remainder_point or opened_point):
         violations.append("the completion does not open the ballots' sum")
     sums = [PublicKey.combine_keys(list(points)) for points in zip(*pads, strict=True)]
     sums[1::2] = [

@@ -8,7 +8,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from tests.independent.ballot_checks import check_ballots
-from tests.independent.cluster_checks import CLUSTER_CHECKS, list_released_clusters
+from tests.independent.cluster_checks import CLUSTER_CHECKS
 from tests.independent.key_checks import KEY_CHECKS
 from tests.independent.public_record import (
     MIN_SET_SIZE,
@@ -19,26 +19,22 @@ from tests.independent.public_record import (
 )
 from tests.independent.result_checks import check_outcomes
 from tests.independent.rollback_checks import check_rollback_reports
+from tests.independent.set_checks import SET_CHECKS
 from tests.independent.time_checks import TIME_CHECKS
 
 KEY_PROOF_SIZE = 64
 PAUSING_BLOCKERS = {"awaiting_officer", "rollback"}
 # The faults after which the servers may lack commits.
 LOSS_FAULTS = ("recover", "roll back")
-MAX_SUMS_PER_CAST = 2
 CAST_DEADLINE_S = 300
-MAX_UNCOUNTED_SHARE = 0.1
 # Covers a leader election and the commit of the entry that marks a time.
 COMMIT_SLACK_S = 10
 # The reasons that do not tell a voter that this cast's ballot is not saved.
-NON_REFUSALS = ("saved", "no_receipt", "vanished", "unfinished")
+NON_REFUSALS = ("saved", "no_receipt", "deposited", "vanished", "unfinished")
 # The reasons that are true of an honest device with a current code.
-ENTITLED_REASONS = (
-    *NON_REFUSALS,
-    *("already_voted", "too_few_voters", "exposed", "closed", "too_late"),
-)
+ENTITLED_REASONS = (*NON_REFUSALS, "already_voted", "closed", "too_late")
 TAGS_THAT_AWAIT_THE_OFFICER = (
-    *("cluster_opened", "voting_ticked"),
+    *("cluster_opened", "deposits_recorded", "set_opened", "voting_ticked"),
     *("grace_started", "grace_ticked", "grace_ended"),
 )
 
@@ -123,10 +119,8 @@ def check_durability(history, record):
 
 
 def check_exposure(history, record):
-    """P2: a device sends no join before the cast, and bounds the sums that it releases."""
+    """P2: a device sends no join before the cast, and never releases and dissolves one cluster."""
     for cast in history.casts:
-        if (sum_count := len(list_released_clusters(cast.frames))) > MAX_SUMS_PER_CAST:
-            yield f"one cast of voter {cast.voter_index} entered {sum_count} sums"
         if list_sent_clusters(cast, "release") & list_sent_clusters(cast, "dissolve"):
             yield f"voter {cast.voter_index} both released and dissolved a cluster"
         tags = {frame.tag for frame in cast.frames if frame.is_sent and frame.time_s < cast.cast_s}
@@ -135,7 +129,7 @@ def check_exposure(history, record):
 
 
 def check_subtotals(history, record):
-    """P3, P4: subtotals are disjoint, and have 10 or more reserved voters and enough attesters."""
+    """P3, P4: subtotals are disjoint, and have 10 or more voters and enough attesters."""
     openings = {entry.fields[0]: entry for entry in record.list_accepted("cluster_opened")}
     for entry in record.list_accepted("subtotal_committed"):
         subtotal, _, attestations, _, *digests = entry.fields
@@ -145,6 +139,8 @@ def check_subtotals(history, record):
         attester_count = record.count_signers(attestations, "subtotal", *fields)
         if attester_count < max(min(3, record.majority), record.fault_limit + 1):
             yield f"entry {entry.index} has only {attester_count} attesters"
+    for entry in record.list_subtotals()[0]:
+        subtotal, _, _, _, *digests = entry.fields
         opening = openings.get(subtotal[0])
         if opening is None or not set(subtotal[1]) <= set(opening.fields[2]):
             yield f"entry {entry.index} counts a voter whom its cluster does not reserve"
@@ -270,47 +266,10 @@ def list_uncounted_voters(history, record):
     return {cast.voter_index for cast in casts if cast.is_entitled} - counted_voters
 
 
-def list_unexcused_voters(history, record):
-    """Return the uncounted voters who were not exposed by a deal, and had nine to join."""
-    aborts = record.list_accepted("cluster_aborted")
-    exposing_clusters = {entry.fields[0] for entry in aborts if not entry.is_dissolved}
-    join_times_s = {}
-    for voter in list_uncounted_voters(history, record):
-        casts = [cast for cast in history.casts if cast.voter_index == voter]
-        frames = [frame for cast in casts for frame in cast.frames]
-        if not any(item.tag == "deal" and item.cluster_id in exposing_clusters for item in frames):
-            exclusion_times_s = (item.time_s for item in frames if item.tag == "excluded")
-            join_times_s[voter] = max([casts[0].cast_s, *exclusion_times_s])
-    if len(join_times_s) >= MIN_SET_SIZE:
-        return sorted(join_times_s)
-    deal_times_s = {entry.fields[0][0]: inf for entry in record.list_accepted("subtotal_committed")}
-    for frame in (frame for cast in history.casts for frame in cast.frames):
-        if frame.tag == "deal" and frame.cluster_id in deal_times_s:
-            deal_times_s[frame.cluster_id] = min(frame.time_s, deal_times_s[frame.cluster_id])
-    last_join_s = max(deal_times_s.values(), default=0) - COMMIT_SLACK_S
-    return sorted(voter for voter, joined_s in join_times_s.items() if joined_s < last_join_s)
-
-
 def check_timely_voters(history, record):
-    """Whoever began in time is counted, unless exposed or among the last nine."""
-    clusters = {
-        entry.fields[0]: entry.fields[2] for entry in record.list_accepted("cluster_opened")
-    }
-    if voters := list_unexcused_voters(history, record):
-        yield f"voters {voters} could have joined a cluster"
-    voters = list_uncounted_voters(history, record)
-    if len(voters) > MAX_UNCOUNTED_SHARE * (len(voters) + len(record.ballots)):
-        yield f"{len(voters)} timely voters are uncounted, and {len(record.ballots)} are counted"
-    for entry in record.list_accepted("cluster_aborted"):
-        if not entry.is_dissolved:
-            voters -= set(clusters.get(entry.fields[0], ()))
-    first_cast_s = min((c.cast_s for c in history.casts if c.voter_index in voters), default=inf)
-    later_count = sum(
-        cast.reason == "saved" and cast.began_s > first_cast_s + 3 * COMMIT_SLACK_S
-        for cast in history.casts
-    )
-    if max(len(voters), later_count) >= MIN_SET_SIZE:
-        yield f"{len(voters)} timely, unexposed voters are not counted: {sorted(voters)[:5]}"
+    """Whoever began in time and stayed is counted."""
+    if voters := list_uncounted_voters(history, record):
+        yield f"{len(voters)} timely voters are not counted: {sorted(voters)[:5]}"
 
 
 def check_deadline(history, record):
@@ -330,8 +289,9 @@ def check_deadline(history, record):
     live_s = sum(record.closes_at_s <= second < ended_at_s for second in live_seconds)
     if not live_s - COMMIT_SLACK_S <= record.manifest["grace_s"] <= ended_at_s - record.closes_at_s:
         yield f"the grace lasted {ended_at_s - record.closes_at_s} s, {live_s} s with a quorum"
-    if any(entry.index > entries[0].index for entry in record.list_accepted("cluster_opened")):
-        yield "a cluster opened after grace_ended"
+    for tag in ("cluster_opened", "deposits_recorded"):
+        if any(entry.index > entries[0].index for entry in record.list_accepted(tag)):
+            yield f"a {tag} follows grace_ended"
     for cast in filter(None, map_ballots_to_casts(history, record).values()):
         late_s = cast.began_s - (record.closes_at_s if cast.has_true_clock else ended_at_s)
         if late_s > COMMIT_SLACK_S:
@@ -413,6 +373,7 @@ CHECKS = (
     *TIME_CHECKS,
     *CLUSTER_CHECKS,
     *KEY_CHECKS,
+    *SET_CHECKS,
 )
 
 

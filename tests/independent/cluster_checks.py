@@ -1,13 +1,11 @@
 """Checks of the rules for devices and clusters. Like `checks`, they import no product code."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from math import ceil
 
-from tests.independent.public_record import MIN_SET_SIZE, hash_fields, is_signature_valid
+from tests.independent.public_record import hash_fields, is_signature_valid
 
-COMPANIONS_IN_SECOND_SUM = 4
-COMPANIONS_IN_LATER_SUM = 20
-BARRING_FAILURE_COUNT = 2
+MAX_RESERVATION_COUNT = 3
 
 
 def list_released_clusters(frames):
@@ -48,31 +46,28 @@ def check_equivocation(history, _record):
                     yield f"voter {voter_index} confirmed two sets of one cluster"
 
 
-def check_balance(history, record):
-    """P2: a join states its device's earlier sums, and each counted set has enough companions."""
+def check_peer_sums(history, record):
+    """P2: a device enters one peer sum at most, states it, and then sends no exclusive deposit."""
     aborts = record.list_accepted("cluster_aborted")
     dissolved_clusters = {entry.fields[0] for entry in aborts if entry.is_dissolved}
-    exposure_counts = {}
+    dealers = set()
     for (voter_index, _), frames in group_frames_by_device(history).items():
-        stated_count = 0
         for index, frame in enumerate(frames):
             if frame.tag == "deal":
-                exposure_counts[frame.cluster_id, voter_index] = stated_count
+                dealers.add((frame.cluster_id, voter_index))
             elif frame.tag == "hello" and frame.cluster_id is None:
-                stated_count = frame.exposure_count
                 sum_count = len(list_released_clusters(frames[:index]) - dissolved_clusters)
-                if stated_count < sum_count:
-                    yield f"voter {voter_index} stated {stated_count} of {sum_count} exposures"
-    for entry in record.list_accepted("subtotal_committed"):
+                if frame.exposure_count < sum_count:
+                    yield f"voter {voter_index} stated {frame.exposure_count} of {sum_count} sums"
+        sum_count = len(list_released_clusters(frames) - dissolved_clusters)
+        if sum_count > 1:
+            yield f"a device of voter {voter_index} entered {sum_count} peer sums"
+        if sum_count and any(frame.is_exclusive for frame in frames):
+            yield f"a device of voter {voter_index} has a peer sum and an exclusive deposit"
+    for entry in record.list_subtotals()[0]:
         cluster_id, voter_indexes = entry.fields[0][:2]
-        counts = [exposure_counts.get((cluster_id, index)) for index in voter_indexes]
-        if None in counts:
+        if any((cluster_id, index) not in dealers for index in voter_indexes):
             yield f"entry {entry.index} counts a voter who sent no deal in its cluster"
-            continue
-        required_count = COMPANIONS_IN_SECOND_SUM * counts.count(1)
-        required_count += COMPANIONS_IN_LATER_SUM * sum(count > 1 for count in counts)
-        if counts.count(0) < max(MIN_SET_SIZE, required_count):
-            yield f"entry {entry.index} has too few companions for the exposure counts {counts}"
 
 
 def check_share_storage(history, _record):
@@ -102,29 +97,25 @@ def check_aborts(_history, record):
 
 
 def check_reservations(_history, record):
-    """One open cluster at most reserves a voter, and never under a coordinator that it bars."""
-    open_clusters, reserved_voters, failures = {}, set(), defaultdict(list)
+    """One open cluster at most reserves a voter, at most three times, and never once exposed."""
+    open_clusters, unavailable_voters, counts = {}, set(), Counter()
     for entry in (entry for entry in record.entries if entry.is_accepted):
         if entry.tag == "cluster_opened":
-            cluster_id, coordinator, voter_indexes = entry.fields[:3]
+            cluster_id, _, voter_indexes = entry.fields[:3]
             voters = set(voter_indexes) - set(entry.unreserved_voters)
-            if voters & reserved_voters:
-                yield f"entry {entry.index} reserves a voter who is reserved or counted"
-            for voter_index in voters:
-                recent_failures = failures[voter_index][::-1][: 2 * record.fault_limit]
-                if recent_failures.count(coordinator) >= BARRING_FAILURE_COUNT:
-                    yield f"voter {voter_index} bars the coordinator of entry {entry.index}"
-            open_clusters[cluster_id] = coordinator, voters
-            reserved_voters |= voters
-        elif entry.tag in ("subtotal_committed", "cluster_aborted"):
-            is_aborted = entry.tag == "cluster_aborted"
-            cluster_id, counted_voters = (
-                (entry.fields[0], ()) if is_aborted else entry.fields[0][:2]
-            )
-            coordinator, voters = open_clusters.pop(cluster_id, (None, set()))
-            for voter_index in voters - set(counted_voters):
-                failures[voter_index].append(coordinator)
-                reserved_voters.discard(voter_index)
+            if voters & unavailable_voters:
+                yield f"entry {entry.index} reserves a voter who is reserved, exposed or counted"
+            counts.update(voters)
+            if any(counts[voter] > MAX_RESERVATION_COUNT for voter in voters):
+                yield f"entry {entry.index} reserves a voter for the fourth time"
+            open_clusters[cluster_id] = voters
+            unavailable_voters |= voters
+        elif entry.tag == "subtotal_committed":
+            cluster_id, counted_voters = entry.fields[0][:2]
+            unavailable_voters -= open_clusters.pop(cluster_id, set())
+            unavailable_voters |= set(counted_voters)
+        elif entry.tag == "cluster_aborted" and entry.is_dissolved:
+            unavailable_voters -= open_clusters.pop(entry.fields[0], set())
 
 
 def check_holders(_history, record):
@@ -152,7 +143,7 @@ def check_evidence(history, record):
 
 CLUSTER_CHECKS = (
     check_equivocation,
-    check_balance,
+    check_peer_sums,
     check_share_storage,
     check_aborts,
     check_reservations,

@@ -15,8 +15,9 @@ import aiohttp
 
 from ruvera.election.identity import save_identity
 from ruvera.simulator.processes import reserve_port
+from ruvera.trustee.keys import save_trustee_keys
 from tests.independent.history import DiskSample, History, Response
-from tests.independent.servers import Mirror, Server
+from tests.independent.servers import Mirror, Server, Trustee
 from tests.independent.voters import Voter, run_voter
 from tests.support.elections import HOST, create_test_election
 
@@ -82,6 +83,11 @@ class Election:
         for server, identity in zip(self.servers, secrets.identities, strict=True):
             save_identity(identity, server.key_directory)
             server.settings["has_every_attack"] = server.index == scenario.attacker_index
+        self.trustees = [
+            Trustee(directory / item.name, self.history) for item in self.manifest.trustees
+        ]
+        for trustee, keys in zip(self.trustees, secrets.trustee_identities, strict=True):
+            save_trustee_keys(trustee.directory.name, trustee.key_directory, keys)
 
     async def record_history(self):
         """Run the scenario up to the verified record, and stop every process."""
@@ -93,7 +99,8 @@ class Election:
             )
             self._session = await self._resources.enter_async_context(session)
             self._resources.push_async_callback(self.kill_all_servers)
-            self._resources.push_async_callback(self.mirror.kill)
+            for process in (self.mirror, *self.trustees):
+                self._resources.push_async_callback(process.kill)
             try:
                 async with asyncio.timeout(SCENARIO_TIMEOUT_S), asyncio.TaskGroup() as self._tasks:
                     await self._run_phases()
@@ -184,6 +191,11 @@ class Election:
             logs[server.index] += server.read_log_rows()
         self.history.disk_samples.append(DiskSample(time.time(), logs))
 
+    async def wipe_trustees(self):
+        """Restart each trustee with an empty disk, since it would otherwise repair a rollback."""
+        await asyncio.gather(*(trustee.wipe_disk() for trustee in self.trustees))
+        await self.start_servers(self.trustees)
+
     async def start_duplicate(self, server):
         """Start and return a second process with the keys of `server` and an empty disk."""
         port, peer_port = self._reserve_ports()
@@ -267,6 +279,7 @@ class Election:
         await asyncio.gather(*(self.run_operator_command(item, "init") for item in self.servers))
         for server in self.servers:
             await self._start_observed(server)
+        await self.start_servers(self.trustees)
         if self.scenario.has_mirror:
             await self.mirror.start()
             await self.mirror.wait_for_status(reachable_server_count=len(self.servers))

@@ -19,6 +19,7 @@ class Frame(Struct):
     positions: list[int] = []
     sample: bytes = b""
     exposure_count: int = 0
+    is_exclusive: bool = False
 
 
 class Cast(Struct):
@@ -39,6 +40,10 @@ class Cast(Struct):
     commitment_digests: list[bytes] = []
     receipt: dict[str, Any] | None = None
     frames: list[Frame] = []
+
+    @property
+    def has_deposit_proof(self) -> bool:
+        return any(frame.tag == "deposited" for frame in self.frames)
 
 
 class Response(Struct):

@@ -27,6 +27,7 @@ class Entry(NamedTuple):
     is_accepted: bool
     is_dissolved: bool
     unreserved_voters: list
+    skipped_voters: set
 
 
 class Ballot(NamedTuple):
@@ -36,9 +37,12 @@ class Ballot(NamedTuple):
 
 
 def decode_entry(index, payload, verdict):
-    rejection, unreserved_voters, is_dissolved = msgpack.decode(verdict)
+    rejection, unreserved_voters, is_dissolved, *conflicts = msgpack.decode(verdict)
+    skipped_voters = {item[0] for items in conflicts for item in items if item[1] != "reserved"}
     tag, *fields = [rejection] if rejection == "malformed" else msgpack.decode(payload[1:])
-    return Entry(index, tag, fields, rejection is None, is_dissolved, unreserved_voters)
+    return Entry(
+        index, tag, fields, rejection is None, is_dissolved, unreserved_voters, skipped_voters
+    )
 
 
 def hash_fields(domain, *fields):
@@ -102,6 +106,13 @@ class PublicRecord:
 
     def list_accepted(self, tag):
         return [entry for entry in self.entries if entry.tag == tag and entry.is_accepted]
+
+    def list_subtotals(self):
+        """Return the accepted subtotals of peer clusters, and those of sets."""
+        set_ids = {entry.fields[1] for entry in self.list_accepted("set_confirmed")}
+        entries = self.list_accepted("subtotal_committed")
+        sets = [entry for entry in entries if entry.fields[0][0] in set_ids]
+        return [entry for entry in entries if entry not in sets], sets
 
     def compute_root(self, start, end):
         """Return the RFC 6962 Merkle root of `rows[start:end]`."""

@@ -3,7 +3,7 @@
 from tests.independent.public_record import decode_reported_checkpoint
 
 TAGS_THAT_AWAIT_A_RECOVERY = (
-    *("cluster_opened", "voting_resumed", "officer_waived"),
+    *("cluster_opened", "deposits_recorded", "set_opened", "voting_resumed", "officer_waived"),
     *("grace_started", "grace_ended", "election_closed"),
 )
 

@@ -33,6 +33,7 @@ async def back_up_servers(election, time_s):
 
 async def restore_servers(election):
     await asyncio.gather(*(server.restore_backup() for server in election.servers))
+    await election.wipe_trustees()
     await election.start_servers(election.servers)
 
 
@@ -116,6 +117,7 @@ async def restore_all_across_recovery(election):
     await election.sleep_until(15)
     await kill_servers_once_mirrored(election)
     await asyncio.gather(*(server.wipe_disk() for server in election.servers))
+    await election.wipe_trustees()
     election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, election.servers)
     await resume_voting(election, election.servers[0])
@@ -126,7 +128,7 @@ async def restore_all_across_recovery(election):
 
 
 async def roll_back_without_mirror(election):
-    """Lose the receipts of 30 voters that the stopped mirror has, and return their casts."""
+    """Lose 30 casts that the stopped mirror has, and return all that have a receipt or are lost."""
     history, (leader, _) = election.history, await election.find_leader()
     await wait_for_casts(election)
     await back_up_servers(election, 0)
@@ -142,7 +144,7 @@ async def roll_back_without_mirror(election):
     history.faults.append((time.time(), "roll back"))
     await restore_servers(election)
     await election.find_leader()
-    return history.casts[kept_count:]
+    return [cast for index, cast in enumerate(history.casts) if cast.receipt or index >= kept_count]
 
 
 @register_mirror_scenario(load_s=5, close_s=140)
@@ -175,7 +177,7 @@ async def report_rollback_in_grace(election):
     await wait_for_casts(election)
     await back_up_servers(election, 0)
     history.restored_logs = [server.read_log_rows() for server in election.servers]
-    await asyncio.sleep(6)  # The lobby holds the voters until the close, so only ticks follow.
+    await asyncio.sleep(6)  # The reserve waits for the close, so only ticks follow.
     await election.run_command("status", "--election", "election")
     await election.record_ledger(leader)
     history.dropped_ledger = history.ledgers.pop(leader.index)
@@ -199,6 +201,7 @@ async def return_to_stopped_mirror(election):
     await election.mirror.start()
     await wait_for_rollback_condition(election)
     await asyncio.gather(*(server.wipe_disk() for server in election.servers))
+    await election.wipe_trustees()
     history = election.history
     rollback_s = next(time_s for time_s, fault in history.faults if fault == "roll back")
     history.responses = [item for item in history.responses if item.time_s < rollback_s]

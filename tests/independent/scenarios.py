@@ -21,6 +21,8 @@ from tests.support.elections import OFFICER_KEY
 SUPERSEDED_EXIT_STATUS = 3
 AMENDMENT_TIMEOUT_S = 60
 OFFICER_DELAY_S = 10
+# Until every server has committed the last cluster or set, and stores its evidence.
+SUBTOTAL_TIMEOUT_S = 8
 SEVERAL_QUESTIONS = (
     Question(text="Chair", options=("A", "B", "None"), rules=Rules(none_option=2)),
     Question(
@@ -392,8 +394,15 @@ async def recover_bare_majority_after_close(election):
 
 
 async def wait_for_casts(election):
-    await asyncio.gather(*election.list_voter_tasks())
-    await asyncio.sleep(3)  # Every server commits the last subtotal, and stores its evidence.
+    """Wait until every scheduled cast has ended, or awaits a set with the proof of its deposit."""
+    while True:
+        waiting_count = sum(
+            cast.has_deposit_proof and not cast.ended_s for cast in election.history.casts
+        )
+        if waiting_count == sum(not task.done() for task in election.list_voter_tasks()):
+            break
+        await asyncio.sleep(0.1)
+    await asyncio.sleep(SUBTOTAL_TIMEOUT_S)
 
 
 @register_scenario(server_count=5, load_s=3, startup_s=15, close_s=150, grace_s=30)
@@ -402,32 +411,31 @@ async def recover_and_drop_receipts(election):
     leader, _ = await election.find_leader()
     await wait_for_casts(election)
     await asyncio.gather(*(server.back_up_disk() for server in election.servers))
-    kept_count = len(election.history.casts)
+    kept_voters = {cast.voter_index for cast in election.history.casts if cast.receipt}
     for _ in range(40):
         election.schedule_voter(0)
     await wait_for_casts(election)
-    history, casts = election.history, list(election.history.casts)
+    history = election.history
+    voters = {cast.voter_index for cast in history.casts if cast.receipt}
     await election.record_ledger(leader)
     history.dropped_ledger = history.ledgers.pop(leader.index)
     await election.kill_all_servers()
+    await election.wipe_trustees()
     for server in election.servers:
         shutil.rmtree(server.data_directory)
         server.data_directory.with_suffix(".backup").rename(server.data_directory)
     history.restored_logs = [server.read_log_rows() for server in election.servers]
     history.faults.append((time.time(), "recover"))
     await recover_servers(election, election.servers)
+    await election.wait_for_json(leader, "/v1/checkpoint")
+    for index in voters:
+        receipt = await election.fetch_json(leader, f"/v1/receipts/{index}")
+        failure = f"the receipt of voter {index} is served: {bool(receipt)}"
+        election.expect_condition(bool(receipt) == (index in kept_voters), failure)
+    election.expect_condition(voters - kept_voters, "the recovery dropped no receipt")
     await resume_voting(election, leader)
-    for index, cast in enumerate(casts):
-        if cast.receipt:
-            receipt = await election.fetch_json(leader, f"/v1/receipts/{cast.voter_index}")
-            failure = f"the receipt of voter {cast.voter_index} is served: {bool(receipt)}"
-            election.expect_condition(bool(receipt) == (index < kept_count), failure)
-    for cast in casts:
-        if cast.receipt:
-            election.schedule_voter(0, election.credentials[cast.voter_index])
-    await wait_for_casts(election)
-    saved_count = sum(cast.reason == "saved" for cast in history.casts[len(casts) :])
-    election.expect_condition(saved_count == 40, f"{saved_count} of 40 dropped voters are saved")
+    for index in voters:
+        election.schedule_voter(0, election.credentials[index])
 
 
 def list_stored_evidence(election):
@@ -455,6 +463,7 @@ async def recover_old_disks_after_result(election):
         result = await election.wait_for_json(server, "/v1/result")
     size = (await election.wait_for_json(leader, "/v1/checkpoint"))["size"]
     await election.kill_all_servers()
+    await election.wipe_trustees()
     stored_evidence = list_stored_evidence(election)
     expect_evidence_in_three_regions(election)
     for server in restored:

@@ -1,4 +1,4 @@
-"""One server or mirror process on the loopback interface, and the faults that apply to it."""
+"""One server, mirror or trustee process on the loopback interface, and its faults."""
 
 import asyncio
 import json
@@ -144,3 +144,21 @@ class Mirror(Server):
     def _build_command(self):
         options = ("--election", self.directory.parent / "election", "--data", self.data_directory)
         return "tests.independent.mirror_main", "mirror", *options
+
+
+class Trustee(Server):
+    """`ruvera trustee run`."""
+
+    def __init__(self, directory, history):
+        super().__init__(-1, None, directory, history)
+
+    def _build_command(self):
+        options = ("--election", self.directory.parent / "election", "--data", self.data_directory)
+        return (
+            "tests.independent.mirror_main",
+            "trustee",
+            "run",
+            *options,
+            "--keys",
+            self.key_directory,
+        )

@@ -1,6 +1,5 @@
 """One short scenario keeps every promise, and each check detects a corruption of its history."""
 
-import json
 from copy import deepcopy
 
 from msgspec import msgpack
@@ -22,7 +21,12 @@ def encode_row(*fields):
 def generate_corruptions(history):
     """Yield a check's name, the text of its expected violation, and a corrupted `history`."""
     record = PublicRecord(history)
-    cast = next(cast for cast in history.casts if cast.reason == "saved")
+    (peer_entry, *_), (set_entry, *_) = record.list_subtotals()
+    cast = next(
+        cast
+        for cast in history.casts
+        if cast.reason == "saved" and cast.receipt["entry"]["index"] == peer_entry.index
+    )
     end_s = history.responses[-1].time_s
     other_choice = [*cast.choice[:-1], [cast.choice[-1][0] ^ 1]]
 
@@ -38,7 +42,8 @@ def generate_corruptions(history):
         return replace(history, responses=[*history.responses, response])
 
     def replace_entry(tag, edit_fields):
-        entry, rows = record.list_accepted(tag)[0], list(record.rows)
+        entry = peer_entry if tag == peer_entry.tag else record.list_accepted(tag)[0]
+        rows = list(record.rows)
         rows[entry.index] = encode_row(tag, *edit_fields(*entry.fields))
         return replace(history, ledgers={0: rows})
 
@@ -58,7 +63,6 @@ def generate_corruptions(history):
     yield "receipts", "is counted", add_cast(choice=other_choice, commitment_digests=[])
     samples = [replace(sample, logs=sample.logs[:1]) for sample in history.disk_samples]
     yield "durability", "on 1 disks", replace(history, disk_samples=samples)
-    yield "exposure", "3 sums", add_frames(end_s, *(("release", bytes(size)) for size in range(3)))
     yield "exposure", "both", add_frames(end_s, ("release", b""), ("dissolve", b""))
     yield "exposure", "before the cast", add_frames(0, ("hello", None))
     yield "subtotals", "9 ballots", small_subtotal
@@ -95,11 +99,7 @@ def generate_corruptions(history):
     yield "agreement", "recovery_digest", add_response("/v1/checkpoint", recovery_digest="AA==")
     yield "catch_up", "reported 0", add_response("/v1/status", ballot_count=0)
     yield "catch_up", "denied", add_response(f"/v1/receipts/{cast.voter_index}", status=404)
-    refused = [replace(cast, voter_index=index, receipt=None) for index in range(50)]
-    early_cast = replace(refused[0], cast_s=cast.cast_s - 60, frames=[])
-    yield "timely_voters", "could have joined", replace(history, casts=[*history.casts, early_cast])
-    attacked = replace(history, casts=[*history.casts, early_cast], malicious_servers={1})
-    yield "timely_voters", "could have joined", attacked
+    yield "timely_voters", "not counted", add_cast(voter_index=0, receipt=None, is_entitled=True)
     recovered = replace(small_subtotal, dropped_ledger=record.rows, faults=[(0, "recover")])
     yield "receipts", "lacks", recovered
     restored_logs = [payload for payload, _ in record.rows]
@@ -108,10 +108,8 @@ def generate_corruptions(history):
         "lacks",
         replace(recovered, faults=[(end_s, "recover")], restored_logs=restored_logs),
     )
-    yield "timely_voters", "not counted", replace(history, casts=history.casts + refused[:10])
-    yield "timely_voters", "uncounted", replace(history, casts=history.casts + refused)
     yield "deadline", "late", add_cast(began_s=end_s)
-    yield "deadline", "opened after", append_row(encode_row("cluster_opened", b"", 0, [], []))
+    yield "deadline", "follows", append_row(encode_row("cluster_opened", b"", 0, [], []))
     yield "deadline", "majority", replace_entry("grace_ended", lambda _, items: (0, items))
     yield "amendments", "lacks", replace(history, amendment_signatures=[b""])
     revocation = encode_row("amended", 1, "revoke", cast.voter_index, b"", 0, b"", b"", b"1", b"")
@@ -151,36 +149,50 @@ def generate_corruptions(history):
     yield "equivocation", "two clusters", add_frames(end_s, ("deal", b"1"), ("deal", b"2"))
     confirmations = [("confirm", b"", [], signature) for signature in (b"1", b"2")]
     yield "equivocation", "two sets", add_frames(end_s, *confirmations)
-    yield "balance", "stated 0", add_frames(end_s, ("release", b""), ("hello", None))
-    yield "balance", "no deal", no_cluster
-    last_deal = [frame for frame in cast.frames if frame.tag == "deal"][-1]
-    exposed_frames = [Frame(end_s, "", True, "hello", exposure_count=2), last_deal]
-    exposed_casts = [
-        replace(item, frames=[*item.frames, *exposed_frames])
-        if item.receipt and item.receipt["entry"]["index"] == cast.receipt["entry"]["index"]
-        else item
-        for item in history.casts
-    ]
-    yield "balance", "too few companions", replace(history, casts=exposed_casts)
+    yield "peer_sums", "stated 0", add_frames(end_s, ("release", b""), ("hello", None))
+    yield "peer_sums", "no deal", no_cluster
+    yield "peer_sums", "2 peer sums", add_frames(end_s, ("release", b""))
+    yield "peer_sums", "exclusive", add_frames(end_s, ("deposit", None, [], b"", 0, True))
     yield "share_storage", "contains", replace(history, files_with_shares=["server.log"])
-    abort = encode_row("cluster_aborted", b"", [[b"", []], []], [], [], [])
+    abort = encode_row("cluster_aborted", b"", [[b"", []], []], [], [])
     yield "aborts", "f + 1 statements", append_row(abort)
     yield "aborts", "valid proof", append_row((abort[0], msgpack.encode([None, [], True])))
     opening = encode_row("cluster_opened", b"", 0, [cast.voter_index], [])
-    yield "reservations", "reserved or counted", append_row(opening)
-    manifest_json = json.dumps(record.manifest | {"malicious_server_count": 1}).encode()
-    ledgers = {0: [opening, abort, opening, abort, opening, *record.rows]}
-    yield "reservations", "bars", replace(history, manifest_json=manifest_json, ledgers=ledgers)
+    yield "reservations", "exposed or counted", append_row(opening)
+    yield "reservations", "fourth", replace(history, ledgers={0: [*record.rows, *[opening] * 3]})
     one_holder = replace_entry("subtotal_committed", lambda item, _, *rest: (item, [0], *rest))
     yield "holders", "only 1 holders", one_holder
     yield "holders", "one region", one_holder
-    cluster_id = record.list_accepted("subtotal_committed")[0].fields[0][0]
+    cluster_id = peer_entry.fields[0][0]
     yield "ballots", "not that of its evidence", small_subtotal
     draft, completion = map(msgpack.decode, msgpack.decode(history.evidence[cluster_id]))
     draft[3][0][1] = draft[3][1][1]  # The first dealer has the second one's ballot.
     evidence = msgpack.encode([msgpack.encode(draft), msgpack.encode(completion)])
     for text in ("validity proof", "pad proof", "does not open"):
         yield "ballots", text, replace(history, evidence={cluster_id: evidence})
+    no_attester = replace_entry("deposits_recorded", lambda *fields: (*fields[:-1], []))
+    yield "deposits", "0 attesters", no_attester
+    proof = [Frame(end_s, "", False, "deposited")]
+    yield "deposits", "not counted", add_cast(voter_index=0, receipt=None, frames=proof)
+    release = encode_row("set_released", 0, b"", b"", b"")
+    yield "releases", "did not sign", append_row(release)
+    yield "releases", "0 confirmations", append_row(release)
+    set_id = set_entry.fields[0][0]
+
+    def edit_deposits(edit_deposit):
+        draft, completion = msgpack.decode(history.evidence[set_id])
+        *fields, deposits = msgpack.decode(draft)
+        draft = msgpack.encode([*fields, [edit_deposit(*item) for item in deposits]])
+        return replace(history, evidence={set_id: msgpack.encode([draft, completion])})
+
+    fallbacks = edit_deposits(lambda join, _, *fields: [join, False, *fields])
+    for text in ("another set", "no earlier entry", "did not sign", "0 exclusive"):
+        yield "sets", text, fallbacks
+    exposed = edit_deposits(lambda join, *rest: [[[*join[0][:4], 1, *join[0][5:]], join[1]], *rest])
+    yield "sets", "states an exposure", exposed
+    first_ballot = msgpack.decode(msgpack.decode(history.evidence[set_id])[0])[3][0][0][1]
+    copies = edit_deposits(lambda join, *fields: [[join[0], first_ballot], *fields])
+    yield "ballots", "does not open", copies
     yield "evidence", "lost: True, destroyed: False", replace(history, lost_evidence={cluster_id})
     destroyed = replace(history, destroyed_evidence={cluster_id: []})
     yield "evidence", "lost: False, destroyed: True", destroyed

@@ -68,6 +68,8 @@ class RecordingConnection:
                 record.exposure_count = frame.join.header.exposure_count
             elif isinstance(frame, frames.Deal):
                 record.sample = frame.shares[:16]
+            elif isinstance(frame, frames.Deposit):
+                record.is_exclusive = frame.public.is_exclusive
             elif isinstance(frame, frames.Confirm):
                 record.sample = frame.signature
             elif isinstance(frame, frames.Certificate):

@@ -20,13 +20,9 @@ HUNG_SERVERS = pytest.mark.xfail(
 )
 
 
-def create_refusal(voter_index, reason="too_few_voters", **fields):
+def create_refusal(voter_index, reason):
     history = {"outcome": "vote_again", "reason": reason, "cluster_id": None, "finish_s": 271}
-    return replace(create_record(voter_index, **history), ballot=None, **fields)
-
-
-def create_later_receipts(voter_count):
-    return [create_record(100 + index, cast_s=50, finish_s=52) for index in range(voter_count)]
+    return replace(create_record(voter_index, **history), ballot=None)
 
 
 def is_permitted(output_directory, records, servers=None, *fault_arguments):
@@ -34,33 +30,6 @@ def is_permitted(output_directory, records, servers=None, *fault_arguments):
     devices = merge_device_reports(shards)
     summary = write_summary(output_directory, devices, servers, [], *fault_arguments)
     return not select_unpermitted_causes(summary["uncounted_by_cause"])
-
-
-def test_ten_voters_who_waited_together_are_not_too_few(tmp_path):
-    refusals = list(map(create_refusal, range(10)))
-    assert is_permitted(tmp_path, refusals[:9] * 2)
-    assert not is_permitted(tmp_path, refusals)
-
-
-def test_ten_later_receipts_refute_too_few_voters(tmp_path):
-    assert is_permitted(tmp_path, [create_refusal(0), *create_later_receipts(9)])
-    assert not is_permitted(tmp_path, [create_refusal(0), *create_later_receipts(10)])
-    refusal = create_refusal(0, last_exclusion_s=60)
-    assert is_permitted(tmp_path, [refusal, *create_later_receipts(10)])
-
-
-def test_exposed_voters_are_excused_only_without_companions(tmp_path):
-    refusals = [create_refusal(index, exposure_count=1) for index in range(15)]
-    assert is_permitted(tmp_path, refusals)
-    records = refusals + create_later_receipts(12)
-    assert not is_permitted(tmp_path, records)
-    counted = [replace(create_record(index), exposure_count=1) for index in (20, 21, 22)]
-    assert is_permitted(tmp_path, records + counted)
-
-
-def test_exposed_needs_two_sums(tmp_path):
-    assert not is_permitted(tmp_path, [create_refusal(0, "exposed")])
-    assert is_permitted(tmp_path, [create_refusal(0, "exposed", exposure_count=2)])
 
 
 @pytest.mark.parametrize(

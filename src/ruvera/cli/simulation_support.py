@@ -9,10 +9,16 @@ import click
 from click.core import ParameterSource
 
 from ruvera.cli.path_types import EXISTING_FILE
-from ruvera.election.manifest import MAX_GRACE_S, MAX_OPTION_COUNT, MAX_ROLL_SIZE, MAX_TRUSTEE_COUNT
+from ruvera.election.manifest import (
+    MAX_GRACE_S,
+    MAX_OPTION_COUNT,
+    MAX_ROLL_SIZE,
+    MAX_TRUSTEE_COUNT,
+    MIN_TRUSTEE_COUNT,
+)
 from ruvera.election.question import MIN_OPTION_COUNT, Question
 from ruvera.simulator.checker import PROMISES, Violation
-from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT, MIN_TRUSTEE_COUNT
+from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT
 from ruvera.simulator.questions import read_questions
 from ruvera.simulator.summary import Summary
 from ruvera.simulator.uncounted import select_unpermitted_causes

@@ -15,7 +15,6 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InvariantError
 from ruvera.protocol.device import Device
-from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import CastResult
 from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.checker import StoredBallot
@@ -113,8 +112,6 @@ async def run_device(
         connection_count=link.connection_count,
         frame_count=link.frame_count,
         byte_count=link.byte_count,
-        last_exclusion_s=max(0.0, link.last_exclusion_s - start_s),
-        exposure_count=_read_exposure_count(store) if link.last_exclusion_s else 0,
         share_sample=link.share_sample,
     )
 
@@ -133,10 +130,6 @@ async def run_until_departure(
         if not task.done():
             link.silence_connections()
             await cancel_tasks([task], None)
-
-
-def _read_exposure_count(store: MemoryStateStore) -> int:
-    return decode_device_state(store.state).exposure_count if store.state else 0
 
 
 def _open_ballot_at(device: Device, time_s: float) -> None:

@@ -35,7 +35,6 @@ from ruvera.simulator.workload import REGION_COUNT
 from ruvera.trustee.keys import create_trustee_keys
 
 DEFAULT_TRUSTEE_COUNT = 4
-MIN_TRUSTEE_COUNT = 2
 _TEMPLATE_FILE = "manifest-template.json"
 _REGION_NAMES = ("north", "east", "south", "west")
 
@@ -82,8 +81,6 @@ def prepare_election(
     has_trustee_key: bool = False,
 ) -> None:
     """Write the roll, fresh keys and the manifest template to an empty directory."""
-    if trustee_count < MIN_TRUSTEE_COUNT:
-        raise InputError(f"trustee_count is {trustee_count}, expected at least {MIN_TRUSTEE_COUNT}")
     with stage_directory(prepared_directory) as directory:
         template = Manifest(
             election_id=roll.election_id,

@@ -56,7 +56,6 @@ class DeviceLink:
         self.byte_count = 0
         # The Unix time of the first frame with each tag.
         self.frame_times_s: dict[str, float] = {}
-        self.last_exclusion_s = 0.0
         # The first bytes of the encrypted shares in the latest deal.
         self.share_sample = b""
         # A connection that was opened before the latest dropout stays open and silent.
@@ -86,9 +85,7 @@ class DeviceLink:
         self.byte_count += len(frame)
         tag = _decode_tagged_frame(frame).tag
         self.frame_times_s.setdefault(tag, time.time())
-        if tag == "excluded":
-            self.last_exclusion_s = time.time()
-        elif tag == "deal":
+        if tag == "deal":
             with suppress(VerificationError):
                 self.share_sample = _decode_deal(frame).shares.lstrip(b"\0")[:_SHARE_SAMPLE_BYTES]
         if self._remaining_frame_count is not None and tag not in _CONTROL_TAGS:

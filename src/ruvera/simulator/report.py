@@ -34,22 +34,15 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     byte_count: int
     has_stayed: bool = True
     is_started_after_grace: bool = False
-    last_exclusion_s: float = 0.0
-    exposure_count: int = 0
     share_sample: bytes = b""
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
-    """An honest device that deposited, or cast in time and stayed connected, without a receipt.
-
-    `joined_s` is the time of its cast, or of the end of its last cluster.
-    """
+    """An honest device that deposited, or cast in time and stayed connected, without a receipt."""
 
     finish_s: float
     reason: str
     voter_index: int = 0
-    joined_s: float = 0.0
-    exposure_count: int = 0
 
 
 class WorkerUsage(msgspec.Struct, tag=True):
@@ -96,7 +89,6 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     """What a set of devices measured.
 
     `latencies_ms` is keyed by the second of the cast, and `receipt_counts` by that of the receipt.
-    `unexposed_receipt_counts` is keyed like `latencies_ms`.
     Each histogram maps milliseconds to a number of devices.
     """
 
@@ -112,7 +104,6 @@ class DeviceReport(msgspec.Struct, kw_only=True):
     worker_usages: list[WorkerUsage]
     slow_latency_histogram: dict[int, int] = msgspec.field(default_factory=dict)
     uncounted_casts: list[UncountedCast] = msgspec.field(default_factory=list)
-    unexposed_receipt_counts: dict[int, int] = msgspec.field(default_factory=dict)
     stay_histogram: dict[int, int] = msgspec.field(default_factory=dict)
 
 
@@ -136,7 +127,6 @@ def build_device_report(
         )
     ]
     connected = [record.history for record in connected_records]
-    counted_records = [item for item in connected_records if item.history.outcome == "receipt"]
     latencies_ms = defaultdict(list)
     for record in connected_records:
         latencies_ms[int(record.history.cast_s)].append(_compute_latency_ms(record))
@@ -170,18 +160,9 @@ def build_device_report(
             Counter(_compute_latency_ms(item) for item in connected_records if item.is_slow)
         ),
         uncounted_casts=[
-            UncountedCast(
-                item.history.finish_s,
-                _get_reason(item),
-                item.history.voter_index,
-                max(item.history.cast_s + item.lateness_s, item.last_exclusion_s),
-                item.exposure_count,
-            )
+            UncountedCast(item.history.finish_s, _get_reason(item), item.history.voter_index)
             for item in uncounted_records
         ],
-        unexposed_receipt_counts=dict(
-            Counter(int(item.history.cast_s) for item in counted_records if not item.exposure_count)
-        ),
         stay_histogram=dict(
             Counter(_compute_stay_ms(item) for item in honest_records if item.has_stayed)
         ),
@@ -213,7 +194,6 @@ def merge_device_reports(reports: Sequence[DeviceReport]) -> DeviceReport:
         worker_usages=[usage for report in reports for usage in report.worker_usages],
         slow_latency_histogram=add_counts(report.slow_latency_histogram for report in reports),
         uncounted_casts=[cast for report in reports for cast in report.uncounted_casts],
-        unexposed_receipt_counts=add_counts(item.unexposed_receipt_counts for item in reports),
         stay_histogram=add_counts(report.stay_histogram for report in reports),
     )
 

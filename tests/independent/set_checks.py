@@ -1,0 +1,95 @@
+"""Checks of the rules for deposits and sets. Like `checks`, they import no product code."""
+
+from base64 import b64decode
+from collections import defaultdict
+
+from msgspec import msgpack
+
+from tests.independent.public_record import MIN_SET_SIZE, hash_fields, is_signature_valid
+
+
+def map_recorded_deposits(record):
+    """Map the digest of each deposit that became pending to its ledger index, voter and kind."""
+    return {
+        digest: (entry.index, voter_index, is_exclusive)
+        for entry in record.list_accepted("deposits_recorded")
+        for voter_index, _, is_exclusive, digest in entry.fields[0]
+        if voter_index not in entry.skipped_voters
+    }
+
+
+def compute_deposit_digest(record, public_part):
+    (header, _), is_exclusive, *fields, _ = public_part
+    join_id = hash_fields("join", record.manifest_digest, *header[:-1])
+    fields = (join_id, header[-1], int(is_exclusive), *fields)
+    return hash_fields("deposit", record.manifest_digest, *fields)
+
+
+def is_signed_by_trustee(record, entry):
+    *fields, signature = entry.fields
+    unsigned_record = msgpack.encode([entry.tag, *fields, b""])
+    digest = hash_fields("trustee-entry", record.manifest_digest, unsigned_record)
+    key = b64decode(record.manifest["trustees"][fields[0]]["signing_key"])
+    return is_signature_valid(key, digest, signature)
+
+
+def check_deposits(history, record):
+    """Holders attest each deposit, and a member who has the proof of one is counted."""
+    for entry in record.list_accepted("deposits_recorded"):
+        deposits, _, _, attestations = entry.fields
+        fields = (record.get_election_key(), msgpack.encode(deposits))
+        attester_count = record.count_signers(attestations, "deposits", *fields)
+        if attester_count < max(min(3, record.majority), record.fault_limit + 1):
+            yield f"entry {entry.index} has only {attester_count} attesters"
+    recovery_s = max((time_s for time_s, fault in history.faults if fault == "recover"), default=0)
+    # A recovery may drop an earlier deposit.
+    depositors = {
+        cast.voter_index
+        for cast in history.casts
+        if cast.has_deposit_proof and (cast.cast_s > recovery_s or not history.dropped_ledger)
+    }
+    if voters := depositors - {ballot.voter_index for ballot in record.ballots}:
+        yield f"{len(voters)} depositors are not counted: {sorted(voters)[:5]}"
+
+
+def check_releases(_history, record):
+    """P2: a trustee releases its sum only after `t` trustees have signed the set."""
+    confirmers = defaultdict(set)
+    for entry in (entry for entry in record.entries if entry.is_accepted):
+        if entry.tag in ("set_confirmed", "set_released"):
+            trustee, set_id = entry.fields[:2]
+            if not is_signed_by_trustee(record, entry):
+                yield f"trustee {trustee} did not sign entry {entry.index}"
+            if entry.tag == "set_confirmed":
+                confirmers[set_id].add(trustee)
+            elif len(confirmers[set_id]) < record.manifest["trustee_threshold"]:
+                yield f"entry {entry.index} follows {len(confirmers[set_id])} confirmations"
+
+
+def check_sets(history, record):
+    """P2, P3: a set consists of recorded deposits that its voters signed, ten of them exclusive."""
+    recorded = map_recorded_deposits(record)
+    for entry in record.list_subtotals()[1]:
+        set_id = entry.fields[0][0]
+        if not (evidence := history.evidence.get(set_id)):
+            continue
+        _, _, recovery_digest, deposits = msgpack.decode(msgpack.decode(evidence)[0])
+        digests = [compute_deposit_digest(record, deposit) for deposit in deposits]
+        if set_id != hash_fields("set", record.manifest_digest, recovery_digest, b"".join(digests)):
+            yield f"the evidence of entry {entry.index} is that of another set"
+        for digest, ((header, _), is_exclusive, *_, signature) in zip(
+            digests, deposits, strict=True
+        ):
+            voter_index, _, signing_key, _, exposure_count, *_ = header
+            index, *fields = recorded.get(digest, [entry.index])
+            if index >= entry.index or fields != [voter_index, is_exclusive]:
+                yield f"no earlier entry records the deposit of voter {voter_index}"
+            if not is_signature_valid(signing_key, digest, signature):
+                yield f"voter {voter_index} did not sign its deposit"
+            if is_exclusive and exposure_count:
+                yield f"the exclusive deposit of voter {voter_index} states an exposure"
+        if (exclusive_count := sum(deposit[1] for deposit in deposits)) < MIN_SET_SIZE:
+            yield f"entry {entry.index} has only {exclusive_count} exclusive deposits"
+
+
+SET_CHECKS = (check_deposits, check_releases, check_sets)
