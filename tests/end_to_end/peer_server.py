@@ -1,25 +1,39 @@
-"""A server entry point that keeps a device in the lobby until a full roster waits.
+"""A server entry point with which a test decides who shares a peer cluster, and when.
 
-A cast gets no deposit for its age, as in an overload, and the reserve is never replaced.
+A cast gets no deposit for its age, as in an overload, and the reserve is never replaced. A lobby
+seats all its voters together, once ROSTER_SIZE wait and none has arrived for IDLE_S.
 """
 
-from math import inf
-
+from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.node.gateway import cast_deposits
-from ruvera.node.lobby import exclusive_requests, lobby
+from ruvera.node.lobby import exclusive_requests, lobby, placement
+from ruvera.node.lobby.traffic import ROSTER_SIZE
 from ruvera.simulator import server_main
 from ruvera.simulator.local_cluster import LocalCluster
 
 DAY_S = 86_400.0
+IDLE_S = 1.0
 
 
 class PeerCluster(LocalCluster):
     server_module = "tests.end_to_end.peer_server"
 
 
-if __name__ == "__main__":
+def install_lobby_rules():
+    seat_voters = lobby.Lobby._seat_voters
+
+    def seat_voters_if_idle(self, now_s):
+        if all(now_s - item.arrived_s >= IDLE_S for item in self._waiting.values()):
+            seat_voters(self, now_s)
+
+    lobby.Lobby._seat_voters = seat_voters_if_idle
+    lobby.MIN_ROSTER_SIZE = ROSTER_SIZE
+    placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = MAX_CLUSTER_SIZE
     cast_deposits.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
     exclusive_requests.TURNOVER_AGE_S = exclusive_requests.CLOSING_TURNOVER_AGE_S = DAY_S
     exclusive_requests.SLOW_DEVICE_EXTRA_COUNT = 0
-    lobby.ROSTER_WAIT_S = inf
+
+
+if __name__ == "__main__":
+    install_lobby_rules()
     server_main.main()

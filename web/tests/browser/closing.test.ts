@@ -91,18 +91,18 @@ test("an added member votes in the grace, and finds the receipt after the server
 
   const verifyDownload = async () =>
     runRuvera(["verify", await downloadFile(statusPage, "Download the election record")]);
-  expect(await verifyDownload()).toContain('"Yes" has 1 of 21 votes');
+  expect(await verifyDownload()).toContain('"Yes" has 1 of 33 votes');
   await statusPage.reload();
-  await statusPage.getByText("“Yes” has 1 of 21 votes.").waitFor();
+  await statusPage.getByText("“Yes” has 1 of 33 votes.").waitFor();
   expect(await statusPage.locator(".conduct > div").allTextContents()).toEqual([
     "Extensions of the closing time1",
     "Codes reissued1",
     "Members added1",
     expect.stringContaining("End of the grace period"),
-    "Ballots in groups formed after the closing time21",
+    "Ballots in groups formed after the closing time33",
   ]);
   await statusPage.getByText("This is not a count of late ballots").waitFor();
-  expect(await verifyDownload()).toContain('"Yes" has 1 of 21 votes');
+  expect(await verifyDownload()).toContain('"Yes" has 1 of 33 votes');
   await checkScreen(statusPage, "status-static");
   await statusPage.getByRole("link", { name: "View the certificate" }).click();
   await statusPage.waitForURL("**/final/certificate.html");

@@ -17,8 +17,7 @@ import {
 import { CLUSTER_SIZE, startElection } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
-// 100 s for both clusters. In the last minute, the lobby holds a reserve until the closing time.
-const DURATION_S = 160;
+const DURATION_S = 100;
 
 test("browsers vote alone and with Python devices, survive a killed server, and the record verifies", async () => {
   const browser = await launchBrowser();
@@ -59,12 +58,12 @@ test("browsers vote alone and with Python devices, survive a killed server, and 
   await statusPage.waitForTimeout(Math.max(1000 * election.closesAtS - Date.now(), 0));
   await statusPage.getByText("The motion did not pass").waitFor();
   expect(await statusPage.locator(".counts li").allTextContents()).toEqual([
-    "No23 (56.1%)",
-    "Yes18 (43.9%)",
+    "No35 (66.0%)",
+    "Yes18 (34.0%)",
   ]);
   await checkScreen(statusPage, "status-result");
   const recordPath = await downloadFile(statusPage, "Download the election record");
-  expect(await runRuvera(["verify", recordPath])).toContain('"Yes" has 18 of 41 votes');
+  expect(await runRuvera(["verify", recordPath])).toContain('"Yes" has 18 of 53 votes');
 
   await latePage.goto(election.allocateVoter(siteUrl).link);
   await waitForHeading(latePage, "Voting has closed");

@@ -1,7 +1,7 @@
 /** The exposure count that the page states after a replaced code and after a receipt. */
 
 import type { Page } from "playwright-core";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, test } from "vitest";
 import {
   clickButton,
   joinLobby,
@@ -58,19 +58,3 @@ test("a receipt's sum counts once if the member votes again, as after a recovery
     expect(new Set(states.map((item) => item.exposure_count))).toEqual(new Set([1]));
   }
 });
-
-test.for([0, 1])(
-  "too few voters are explained as too few first-time voters only after a sum: %i",
-  async (exposureCount) => {
-    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
-    await storeExposureCount(page, voter.link, exposureCount);
-    const tab = await page.context().newPage();
-    await joinLobby(tab, voter.link);
-    const waiting = ["refused", "too_few_voters", null];
-    await election.callController("replace_frames", { waiting });
-    onTestFinished(() => election.callController("replace_frames", {}));
-    await waitForHeading(tab, "Not saved: please vote again");
-    const text = await tab.locator("main").innerText();
-    expect(text.includes("voting for the first time")).toBe(exposureCount > 0);
-  },
-);

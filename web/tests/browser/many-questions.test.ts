@@ -11,7 +11,7 @@ import {
   waitForHeading,
   waitForPhase,
 } from "../support/browser.ts";
-import { CLUSTER_SIZE, startElection, startSuite } from "../support/election.ts";
+import { CLUSTER_SIZE, RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 import { createQuestion } from "../support/questions.ts";
 
@@ -71,7 +71,8 @@ test("reference ballots from browsers and from Python devices are counted exactl
     () => runRuvera(["result", "--election", countedElection.electionDirectory, "--json"]),
     { timeout: 300_000, interval: 3000 },
   );
-  const ballots = [...browserBallots, ...indexes.map(() => pythonBallot)];
+  const reserve = Array.from({ length: RESERVE_SIZE }, () => pythonBallot.map(() => [0]));
+  const ballots = [...browserBallots, ...indexes.map(() => pythonBallot), ...reserve];
   const expectedCounts = pythonBallot.map((_, questionIndex) =>
     Array.from(
       { length: questionIndex < MOTION_COUNT ? MOTION_OPTIONS.length : CANDIDATE_COUNT },

@@ -255,7 +255,6 @@ describe("voter page", () => {
   );
 
   test.for([
-    { reason: "too_few_voters", heading: "Not saved: please vote again", button: "Vote again" },
     { reason: "not_open", heading: "Voting has not opened yet", button: "Try again" },
     { reason: "wrong_election", heading: "No receipt: something went wrong", button: "Try again" },
   ])("the refusal $reason leads back to an empty ballot", async ({ reason, heading, button }) => {

@@ -186,7 +186,7 @@ test(`every screen agrees with the tally, with seed ${SEED}`, async () => {
     if (ballotCount)
       choiceSets.push(member.savedChoices.size ? member.savedChoices : member.confirmedChoices);
   }
-  // Only the clustermates vote for option 0.
+  // Only the clustermates and the reserve vote for option 0.
   const [, ...counts] = (JSON.parse(result) as { counts: number[] }).counts;
   expect(choiceSets).not.toEqual([]);
   expect(choiceSets).toSatisfy(

@@ -49,8 +49,7 @@ test("an extension in the grace reaches the code, review, casting and closed scr
   await shortElection.castPythonBallots();
   await waitForHeading(castingPage, "Your ballot is saved");
   expect(await castingPage.getByText("Closing time").count()).toBe(0);
-  // The lobby holds the last voters for up to 150 s, since the page has waited long.
-}, 300_000);
+});
 
 test("the code screen follows the opening, the grace and its end", async () => {
   const page = await openDevice(browser);
@@ -176,7 +175,7 @@ test("the grace after an extension does not show the end of the first one", asyn
 });
 
 test("one server's false status changes nothing for a member with a verified one", async () => {
-  await election.callController("replace_frames", { waiting: ["refused", "too_few_voters", null] });
+  await election.callController("replace_frames", { waiting: ["refused", "wrong_election", null] });
   onTestFinished(() => election.callController("replace_frames", {}));
   const page = await openDevice(browser, { timezoneId: "UTC" });
   await page.route("**/v1/status", async (route) => {
@@ -186,7 +185,7 @@ test("one server's false status changes nothing for a member with a verified one
   });
   await reviewChoice(page, election.allocateVoter().link, 0);
   await page.getByRole("button", { name: "Cast my ballot" }).click();
-  await waitForHeading(page, "Not saved: please vote again");
+  await waitForHeading(page, "No receipt: something went wrong");
   await page.waitForResponse("**/v1/status");
   await page.waitForResponse("**/v1/status");
   expect(await page.locator("main").innerText()).not.toMatch(/has passed|grace/i);

@@ -9,7 +9,7 @@ import { REPOSITORY_DIRECTORY, runRuvera, startPythonModule } from "./python.ts"
 import { serveDirectory } from "./static-host.ts";
 
 export const QUESTION = "Should the federation install solar panels on its buildings?";
-/** The smallest lobby that forms a roster without a long wait. */
+/** The smallest lobby that forms a roster in the mode "peers". */
 export const CLUSTER_SIZE = 20;
 /** The deposits that precede the first cluster. In the mode "peers", each is for option 0. */
 export const RESERVE_SIZE = 12;
