@@ -18,7 +18,7 @@ CREATE_COMMAND = (
 )
 NOW_S = datetime(2030, 2, 1, tzinfo=UTC).timestamp()
 TRUSTEES = ["anna", "ben", "chloe", "david"]
-TRUSTEE_KEY = f'trustees = {TRUSTEES}\nkey_holders = "servers and trustees"'
+TRUSTEE_KEY = 'key_holders = "servers and trustees"'
 EIGHT_OPERATORS = list("ABCDEFGH")
 
 
@@ -36,13 +36,14 @@ def public_keys(run_command, monkeypatch):
         shutil.copy(f"{name}/public-keys.json", f"public/{name}.json")
 
 
-def write_inventory(operators, settings=""):
-    """Replace the example's operators, where None omits one, and its `key_holders`."""
-    fields = iter("" if name is None else f', operator = "{name}"' for name in operators)
-    text = re.sub(
-        ', operator = "[^"]*"', lambda _: next(fields), Path("inventory.toml").read_text()
-    )
-    Path("inventory.toml").write_text(text.replace('key_holders = "servers"', settings))
+def write_inventory(operators, settings):
+    """Write the example's servers with `operators`, where None omits one, below `settings`."""
+    servers = tomllib.loads(Path("inventory.toml").read_text())["servers"]
+    lines = [f"trustees = {TRUSTEES}", settings]
+    for server, operator in zip(servers, operators, strict=True):
+        fields = server | {"operator": operator}
+        lines += ["[[servers]]", *(f'{key} = "{value}"' for key, value in fields.items() if value)]
+    Path("inventory.toml").write_text("\n".join(lines))
 
 
 @pytest.mark.parametrize(
@@ -66,12 +67,11 @@ def test_summary_names_what_one_operator_can_do(run_command, operators, settings
     ("operators", "settings", "message"),
     [
         ([None] * 8, "", 'Add operator = "NAME" to each server'),
-        (list("AABCDEFG"), f"trustees = {TRUSTEES}", "and A runs 2. Choose one of these lines"),
+        (list("AABCDEFG"), "", "and A runs 2. Choose one of these lines"),
         ([*"ABCDEFG", None], "", "operator is missing for west-2"),
         ([*"ABCDEFG", "a "], "", "both 'A' and 'a'; use one spelling"),
         ([*"ABCDEFG", " "], "", "must be one line of 1 to 100 printable characters"),
         ([*"ABCDEFG", "Anna"], TRUSTEE_KEY, "trustee anna is also an operator"),
-        (EIGHT_OPERATORS, 'key_holders = "servers and trustees"', "there are no trustees"),
         (EIGHT_OPERATORS, 'key_holders = "trustees"', '"servers and trustees"'),
     ],
 )
@@ -103,7 +103,7 @@ def test_backup_must_be_the_trustees_own_keys_on_another_device(run_command):
 
 
 def test_holders_commands_explain_an_election_without_a_key_part(run_command):
-    write_inventory(EIGHT_OPERATORS, f"trustees = {TRUSTEES}")
+    write_inventory(EIGHT_OPERATORS, "")
     run_command(CREATE_COMMAND)
     result = run_command("trustee prove-backup --election election --keys anna --backup ben", 1)
     assert "the servers hold the whole election key" in result.stderr

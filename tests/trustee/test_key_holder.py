@@ -43,7 +43,7 @@ class MaliciousServers(ScriptedServers):
     def __init__(self, ledger, evidence_by_cluster):
         self.election, self.manifest, self.ledger = ledger.election, ledger.manifest, ledger
         self.evidence_by_cluster = evidence_by_cluster
-        self.submissions, self.shares = [], {}
+        self.submissions, self.ignored_types, self.shares = [], (), {}
         self.uploaded_digests, self.demanded_digests = set(), set()
         self.on_submission = lambda _entry: None
 

@@ -106,11 +106,6 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     )
                 owner_names[address] = server.name
         self._validate_operators()
-        if self.has_trustee_key and not self.trustees:
-            raise InputError(
-                f"key_holders is {self.key_holders!r}, but there are no trustees; add, for "
-                f"example, trustees = {INVENTORY_EXAMPLE_VALUES['trustees']}"
-            )
 
     @property
     def has_trustee_key(self) -> bool:

@@ -29,8 +29,8 @@ def check_default_key_holders(manifest: Manifest) -> None:
         )
     raise InputError(
         f"{cause} Choose one of these lines, and write it above the servers:\n"
-        '  key_holders = "servers and trustees"  # No operator can read a ballot or a sum. It '
-        "needs trustees, and losing too many of their keys loses the result.\n"
+        '  key_holders = "servers and trustees"  # No operator can read a ballot or a sum, but '
+        "losing too many trustees' keys loses the result.\n"
         '  key_holders = "servers"  # You trust these operators with the secrecy of the vote.'
     )
 
