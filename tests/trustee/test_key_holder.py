@@ -308,6 +308,17 @@ def test_total_that_does_not_extend_the_mirror_is_not_offered(opened):
     assert opened.trustees[0].describe_status().startswith("Stopped")
 
 
+def test_holder_is_told_what_a_recovery_dropped_from_the_mirror(opened):
+    fork = opened.fork_servers(opened.count_clusters())
+    opened.run_trustees()
+    assert fork.ledger.append_recovery(range(5)).is_accepted
+    assert fork.ledger.resume_voting().is_accepted
+    opened.servers.ledger = opened.ledger = fork.ledger
+    opened.close_election()
+    report = opened.trustees[0].trustee.get_status().key.turnout
+    assert (report.ballot_count, report.recovery_count, report.dropped_entry_count) == (10, 1, 2)
+
+
 def test_fork_between_the_trustees_gets_no_share(opened):
     fork = opened.fork_servers(opened.count_clusters())
     assert fork.ledger.close_election().is_accepted

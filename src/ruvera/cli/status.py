@@ -36,7 +36,7 @@ _QUORUM_SEARCH_TIMEOUT_S = 5.0
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
     "key_generation": "not open; the election key is being generated",
-    "closed": "closed; the servers are decrypting the total",
+    "closed": "closed; the total is not decrypted yet",
     "decrypted": "closed; `ruvera result` prints the result",
 }
 
@@ -101,9 +101,11 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
     if status.rollback_count:
         print_line(f"Rollback: {status.rollback_count} reported; receipted ballots may be missing")
     if status.good_key_share_count is not None:
+        trustee_count = manifest.trustee_key_threshold
+        suffix = f", and {trustee_count} trustees" if trustee_count else ""
         print_line(
             f"Key:      {status.good_key_share_count} of {status.server_count} shares are known "
-            f"to be good, and the result needs {status.majority}"
+            f"to be good, and the result needs {status.majority}{suffix}"
         )
 
 

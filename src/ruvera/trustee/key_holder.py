@@ -179,7 +179,7 @@ class KeyHolder:
         elif (record_error := self._record_errors[root]) is not None:
             raise VerificationError(record_error)
         else:
-            report = build_turnout_report(state)
+            report = build_turnout_report(state, self._mirror.get_status().dropped_entry_count)
             self._status = KeyStatus(
                 KeyStep.AWAITING_CONFIRMATION, describe_turnout(report), report
             )

@@ -24,7 +24,10 @@ class KeyStep(StrEnum):
 
 
 class TurnoutReport(Struct, frozen=True):
-    """What the holder confirms about a verified total. The digests are hexadecimal."""
+    """What the holder confirms about a verified total. The digests are hexadecimal.
+
+    `dropped_entry_count` entries were in this trustee's mirror until a recovery replaced them.
+    """
 
     manifest_digest: str
     closing_root: str
@@ -33,6 +36,7 @@ class TurnoutReport(Struct, frozen=True):
     uncounted_deposit_count: int
     amendment_count: int
     recovery_count: int
+    dropped_entry_count: int
     rollback_count: int
     closes_at_s: float
 
@@ -46,7 +50,7 @@ class KeyStatus(Struct, frozen=True):
     awaited_trustees: tuple[str, ...] = ()
 
 
-def build_turnout_report(state: ElectionState) -> TurnoutReport:
+def build_turnout_report(state: ElectionState, dropped_entry_count: int) -> TurnoutReport:
     """Return the report on the closed `state`."""
     return TurnoutReport(
         manifest_digest=state.manifest.digest.hex(),
@@ -56,6 +60,7 @@ def build_turnout_report(state: ElectionState) -> TurnoutReport:
         uncounted_deposit_count=state.deposits.uncounted_count,
         amendment_count=len(state.amendments.entries),
         recovery_count=len(state.recoveries),
+        dropped_entry_count=dropped_entry_count,
         rollback_count=len(state.rollbacks),
         closes_at_s=state.closes_at_s,
     )

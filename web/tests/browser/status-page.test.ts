@@ -167,6 +167,18 @@ test.for([
   ["starting", "Servers are starting", "once 4 of the 5", { phase: null, has_quorum: false }],
   ["counting", "Voting has closed; counting", "Saved ballots are safe", { phase: "closed" }],
   [
+    "key-trustees",
+    "Preparing the election key",
+    "their part of the election key: anna, ben.",
+    { phase: "key_generation", awaited_key_trustees: ["anna", "ben"] },
+  ],
+  [
+    "result-trustees",
+    "Voting has closed; counting",
+    "Still awaited: chloe.",
+    { phase: "closed", awaited_key_trustees: ["chloe"] },
+  ],
+  [
     "grace",
     "Voting has closed; last ballots are being saved",
     "during a grace period",
