@@ -12,6 +12,7 @@ from ruvera.election.receipt import verify_election_key
 from ruvera.errors import VerificationError
 from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
 from ruvera.ledger.rules.keys import create_opening_entry
+from tests.support.deposit_ledgers import DepositLedgerBuilder
 from tests.support.elections import create_test_election
 from tests.support.ledgers import corrupt_key_share
 from tests.support.trustee_key import KeyLedgerBuilder, create_key_election, create_opening_proofs
@@ -85,6 +86,28 @@ def test_replaced_server_dealing_voids_the_trustees_signatures(ledger):
     ledger.append_dealing(2)
     assert ledger.append_entry(old_confirmation).rejection == Rejection.VERIFICATION_FAILED
     assert len(list_awaited_key_trustees(ledger.state)) == 4
+
+
+def test_confirmation_must_prove_the_key_share(ledger):
+    ledger.generate_server_part()
+    ledger.append_for_trustees(ledger.sign_trustee_dealing)
+    entry = replace(
+        ledger.create_key_confirmation(0), proof=ledger.create_key_confirmation(1).proof
+    )
+    assert ledger.append_entry(entry).rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_endorsement_covers_the_uncounted_deposits(ledger):
+    ledger.open_election()
+    branch = ledger.create_branch(len(ledger.log))
+    deposit_ledger = DepositLedgerBuilder(ELECTION, ledger.log)
+    assert deposit_ledger.record_deposits([7]).is_accepted
+    ledger.append_payload(*deposit_ledger.log[-1])
+    assert ledger.close_election().is_accepted and branch.close_election().is_accepted
+    endorsement = branch.create_endorsement(0)
+    assert endorsement.root == ledger.state.compute_closing_root()
+    assert ledger.append_entry(endorsement).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(ledger.create_endorsement(0)).is_accepted
 
 
 def test_election_without_a_key_part_rejects_its_entries():

@@ -308,6 +308,16 @@ def test_total_that_does_not_extend_the_mirror_is_not_offered(opened):
     assert opened.trustees[0].describe_status().startswith("Stopped")
 
 
+def test_stopped_trustee_does_not_endorse_a_confirmed_total(opened):
+    fork = opened.fork_servers(opened.count_clusters())
+    opened.close_election()
+    fork.ledger.count_ballots(range(20, 30))
+    opened.servers.ledger = fork.ledger
+    opened.run_trustees()
+    opened.confirm_turnout(range(4))
+    assert not list_releases(opened.servers)
+
+
 def test_holder_is_told_what_a_recovery_dropped_from_the_mirror(opened):
     fork = opened.fork_servers(opened.count_clusters())
     opened.run_trustees()
