@@ -61,7 +61,9 @@ Their fixes were checked by the tests, and not by repeating that run.
   are deposited, and cannot replace them until two trustees have failed to fetch them for five minutes.
 - **A stopped trustee delays every cold start by 15 s**, since it is a mirror. Members who cast and leave in that time are not counted.
 
-## Smaller observations, unchanged
+## Smaller observations
+
+The first two are [fixed](../bugs/wrong-answers-about-deposits.md). The third text stays, since only a member who returns learns of a lost deposit.
 
 - After the close, `helpdesk lookup` says "voted: no" of an uncounted depositor. Only the certificate and `verify` show the deposit.
 - `late_trustees` says that deposits wait for a trustee even if the others have checked them all.
