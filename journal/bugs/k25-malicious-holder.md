@@ -17,4 +17,14 @@ Each of the three has an expected failure. We built a fix for each of the last t
 The halted server holds real commits, perhaps their only honest copy, so truncating them is no fix either. After the leader stops, three members and an empty disk remain. Only a new consent or a smaller quorum can start those.
 For the forced recovery, the reachable servers cannot tell the silent one from an honest holder of the only copy of a commit.
 
+**Seed 733024** of `test_malicious_simulation` is the third delay. All four honest servers consent, and server 0 is empty. Malicious server 1 claims to have data and no consent,
+wins a *cold start* with the votes of 2, 3 and 4, commits their rejoins and censors that of server 0. The seed and its script (`test_repeated_recovery.py`) are expected failures.
+A second recovery without that server keeps every commit. Three further fixes were rejected by reasoning, and not built:
+
+| Option | Why not |
+| --- | --- |
+| Refuse a cold-start vote while `Q` servers are known to consent | It closes only this seed's path. The same leader can claim consent, and omit the empty server from a recovery. |
+| Keep the consent only in memory, for this process | A receipt's barrier counts members as servers that cannot recover. A member with consent could confirm a receipt, and vote in the recovery that drops it. |
+| Sign only a first round with the rejoin of every consenting server | A malicious server could claim consent, and withhold its vote from each honest candidate. Voters would have to forward signed rejoins to the leader, which is a new protocol step. It is the most promising option. |
+
 **Cost.** A holder that withholds its commit blocks a recovery until `Q` operators pass that option, and for a minute after. The option also gives up the ballots of an honest holder whose transfer stalls for that minute.

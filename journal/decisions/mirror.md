@@ -38,7 +38,7 @@ So one server's budget for readers supplies 21 times the peak of 40,000. Each ca
 
 - Commits and evidence that no mirror has yet fetched.
 - A snapshot from before a mirror's first contact does not wait for it. The mirror then reports the rollback.
-- A mirror that is gone for good costs each cold start 15 s.
+- A mirror that is gone for good costs each cold start 15 s, and so does a stopped trustee. This is permanent ([why](startup-mode.md#the-wait-for-a-stopped-mirror)).
 - Uploads have no authentication, so a flood can evict a real mirror's.
 
 ## Tests

@@ -102,7 +102,7 @@ def test_honest_replicas_stay_correct_and_make_progress(seed):
 @pytest.mark.xfail(
     strict=True,
     raises=SecondRecoveryError,
-    reason="a rejoin ends a server's consent, even if the leader omitted an honest empty server",
+    reason="K25: a rejoin ends a server's consent, even if the leader omitted an empty server",
 )
 def test_leader_that_omits_an_empty_server_forces_no_second_recovery():
     run_simulation(733024)

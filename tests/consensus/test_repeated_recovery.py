@@ -10,7 +10,6 @@ from tests.support.second_recovery import SecondRecoveryError, check_remaining_c
 
 EMPTY, MALICIOUS = 0, 1
 HONEST = [0, 2, 3, 4]
-KINDS = [QuorumKind.COLD_START, QuorumKind.RECOVERY]
 
 
 def run_partial_start(kind):
@@ -26,7 +25,7 @@ def run_partial_start(kind):
         return {sender, receiver} != {EMPTY, MALICIOUS} and not is_honest_campaign
 
     cluster.world.message_filters.append(filter_message)
-    # An honest candidate attempts no cold start beside four consents, so the fourth is hidden.
+    # MALICIOUS runs the honest code, which attempts a cold start only if it hears three consents.
     cluster.recover_servers(cluster.indexes if kind is QuorumKind.RECOVERY else HONEST)
     cluster.start_servers([MALICIOUS] if kind is QuorumKind.COLD_START else [])
     cluster.world.run_until(lambda: all(cluster.get_replica(i).is_ready for i in (2, 3, 4)), 60)
@@ -40,17 +39,17 @@ def run_partial_start(kind):
 @pytest.mark.xfail(
     strict=True,
     raises=SecondRecoveryError,
-    reason="a rejoin ends a server's consent, even if the leader omitted an honest empty server",
+    reason="K25: a rejoin ends a server's consent, even if the leader omitted an empty server",
 )
-@pytest.mark.parametrize("kind", KINDS, ids=lambda kind: kind.name)
-def test_one_consent_of_all_honest_servers_suffices(kind):
-    cluster = run_partial_start(kind)
+def test_malicious_cold_start_forces_no_second_consent():
+    """test_proved_commits.py has the same expected failure for a recovery."""
+    cluster = run_partial_start(QuorumKind.COLD_START)
     cluster.world.run_for(120)
     check_remaining_consent(cluster)
     cluster.wait_until_converged()
 
 
-@pytest.mark.parametrize("kind", KINDS, ids=lambda kind: kind.name)
+@pytest.mark.parametrize("kind", [QuorumKind.COLD_START, QuorumKind.RECOVERY])
 def test_second_recovery_without_the_malicious_server_keeps_every_commit(kind):
     cluster = run_partial_start(kind)
     cluster.recover_servers(HONEST)
