@@ -1,0 +1,276 @@
+"""The ledger's rules for deposits and sets, without cryptography or consensus."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+MIN_SET_SIZE = 10
+# Pairs of the trustee count and the threshold.
+COMMITTEES = ((4, 3), (6, 4), (7, 5))
+
+
+class InvariantError(Exception):
+    """The argument is the name of the violated invariant."""
+
+
+def require_invariant(is_satisfied: bool, name: str) -> None:
+    if not is_satisfied:
+        raise InvariantError(name)
+
+
+class Ballot(NamedTuple):
+    """A join or a deposit. `cheated_trustee` has an invalid share, unless it is None."""
+
+    serial: int
+    voter: int
+    device: int
+    code_version: int
+    is_exclusive: bool = False
+    cheated_trustee: int | None = None
+
+
+class Entry(NamedTuple):
+    """`has_proof` stands for the entry's attestations, statements, complaint or dissolve proof."""
+
+    kind: str
+    number: int = 0
+    ballots: tuple[Ballot, ...] = ()
+    has_proof: bool = False
+    trustees: tuple[int, ...] = ()
+
+
+@dataclass
+class Ledger:
+    """The state machine. Each `_apply_*` method returns whether it accepts the entry."""
+
+    mutant: str
+    threshold: int
+    entries: list[Entry] = field(default_factory=list)
+    code_versions: Counter = field(default_factory=Counter)
+    barred_keys: set[tuple[int, int]] = field(default_factory=set)
+    pending: dict[int, Ballot] = field(default_factory=dict)
+    # For each deposit: whether each trustee that checked it takes it as exclusive.
+    checks: dict[Ballot, dict[int, bool]] = field(default_factory=lambda: defaultdict(dict))
+    open_sets: dict[int, tuple[Ballot, ...]] = field(default_factory=dict)
+    set_members: set[int] = field(default_factory=set)
+    reservations: dict[int, int] = field(default_factory=dict)
+    used_ids: set[int] = field(default_factory=set)
+    exposed: set[int] = field(default_factory=set)
+    counted: set[int] = field(default_factory=set)
+    subtotals: list[tuple[Ballot, ...]] = field(default_factory=list)
+    recovery_count: int = 0
+    awaits_officer: bool = False
+    has_grace_ended: bool = False
+    is_abandoned: bool = False
+    is_closed: bool = False
+    # Only the invariants read these.
+    recorded_ballots: set[Ballot] = field(default_factory=set)
+    has_reserve: bool = False
+    restored_ids: set[int] = field(default_factory=set)
+
+    def apply_entry(self, entry: Entry) -> bool:
+        if self.is_closed or not getattr(self, f"_apply_{entry.kind}")(entry):
+            return False
+        self.entries.append(entry)
+        return True
+
+    def is_exclusive(self, deposit: Ballot, trustees: tuple[int, ...] = ()) -> bool:
+        is_exposed = deposit.voter in self.exposed and self.mutant != "trust_exclusive_flag"
+        has_objection = any(not self.checks[deposit].get(item, True) for item in trustees)
+        return deposit.is_exclusive and not is_exposed and not has_objection
+
+    def list_available(self, trustees: tuple[int, ...]) -> list[Ballot]:
+        return [
+            deposit
+            for voter, deposit in self.pending.items()
+            if (voter not in self.reservations or self.mutant == "sum_reserved_voter")
+            and (self.checks[deposit].keys() >= set(trustees) or self.mutant == "no_checks")
+        ]
+
+    def _apply_cluster_opened(self, entry: Entry) -> bool:
+        is_attested = entry.has_proof or self.mutant == "unattested_opening"
+        is_open = not self.has_grace_ended and not self.awaits_officer
+        if not is_attested or not is_open or entry.number in self.used_ids:
+            return False
+        self.used_ids.add(entry.number)
+        for ballot in entry.ballots:
+            voter = ballot.voter
+            has_exclusive = voter in self.pending and self.pending[voter].is_exclusive
+            if (
+                voter not in self.counted
+                and voter not in self.reservations
+                and voter not in self.exposed
+                and ballot.code_version == self.code_versions[voter]
+                and (not has_exclusive or self.mutant == "reserve_exclusive")
+                and (voter not in self.set_members or self.mutant == "reserve_set_member")
+            ):
+                require_invariant(entry.has_proof, "voter reserved without a join")
+                self.reservations[voter] = entry.number
+        return True
+
+    def _apply_subtotal_committed(self, entry: Entry) -> bool:
+        if len(entry.ballots) < MIN_SET_SIZE or any(
+            self.reservations.get(ballot.voter) != entry.number for ballot in entry.ballots
+        ):
+            return False
+        self._count_ballots(entry.ballots)
+        for ballot in () if self.mutant == "keep_superseded_deposit" else entry.ballots:
+            self.pending.pop(ballot.voter, None)
+        return self._apply_cluster_aborted(entry._replace(has_proof=True))
+
+    def _apply_cluster_aborted(self, entry: Entry) -> bool:
+        voters = [voter for voter, number in self.reservations.items() if number == entry.number]
+        for voter in voters:
+            del self.reservations[voter]
+        if not entry.has_proof and self.mutant != "abort_exposes_nobody":
+            self.exposed.update(voters)
+        return bool(voters)
+
+    def _apply_deposit_recorded(self, entry: Entry) -> bool:
+        (deposit,), mutant = entry.ballots, self.mutant
+        voter = deposit.voter
+        previous = self.pending.get(voter)
+        is_barred = (voter, deposit.code_version) in self.barred_keys
+        if (
+            self.has_grace_ended
+            or voter in self.set_members
+            or (previous is not None and mutant != "replace_deposit")
+            or (self.awaits_officer and mutant != "no_resumption")
+            or (voter in self.counted and mutant != "deposit_after_count")
+            or (deposit.code_version != self.code_versions[voter] and mutant != "no_code_check")
+            or (is_barred and mutant != "deposit_after_void")
+        ):
+            return False
+        is_replay = deposit in self.recorded_ballots and previous != deposit
+        require_invariant(not is_replay or voter in self.counted, "ended deposit returns")
+        require_invariant(previous in (None, deposit), "proven deposit lost")
+        self.recorded_ballots.add(deposit)
+        self.pending[voter] = deposit
+        return True
+
+    def _apply_deposits_checked(self, entry: Entry) -> bool:
+        if entry.number != self.recovery_count:
+            return False
+        for deposit in entry.ballots:
+            self.checks[deposit].setdefault(entry.trustees[0], entry.has_proof)
+        return True
+
+    def _apply_deposit_voided(self, entry: Entry) -> bool:
+        (deposit,) = entry.ballots
+        is_proved = entry.has_proof or self.mutant == "unverified_complaint"
+        if not is_proved or self.pending.get(deposit.voter) != deposit:
+            return False
+        require_invariant(deposit.cheated_trustee is not None, "valid deposit voided")
+        # A deposit that t trustees checked can be in the reserve, which then needs a refill.
+        self.has_reserve &= len(self.checks[deposit]) < self.threshold
+        del self.pending[deposit.voter]
+        self.barred_keys.add((deposit.voter, deposit.code_version))
+        return True
+
+    def _apply_set_opened(self, entry: Entry) -> bool:
+        members, trustees = set(entry.ballots), entry.trustees
+        available = set(self.list_available(trustees))
+        if self.mutant == "no_pending_check":
+            available |= members & self.recorded_ballots
+        exclusive = {deposit for deposit in available if self.is_exclusive(deposit, trustees)}
+        leaves_reserve = len(exclusive - members) >= MIN_SET_SIZE or self.mutant == "no_reserve"
+        if (
+            self.awaits_officer
+            or self.is_abandoned
+            or entry.number in self.used_ids
+            or not members <= available
+            or len(members & exclusive) < MIN_SET_SIZE
+            or not (leaves_reserve or entry.has_proof)
+        ):
+            return False
+        self.used_ids.add(entry.number)
+        self.has_reserve = not entry.has_proof or (self.has_grace_ended and self.has_reserve)
+        self.open_sets[entry.number] = entry.ballots
+        for deposit in members:
+            require_invariant(deposit.voter not in self.set_members, "overlapping sets")
+            require_invariant(deposit.voter not in self.counted, "overlapping sets")
+            self.pending.pop(deposit.voter, None)
+            self.set_members.add(deposit.voter)
+        return True
+
+    def _apply_set_restored(self, entry: Entry) -> bool:
+        members, mutant = entry.ballots, self.mutant
+        busy_voters = self.counted | self.set_members | self.reservations.keys()
+        if mutant == "restore_partial_set":
+            members = tuple(item for item in members if item.voter not in busy_voters)
+        exposed = set() if mutant == "restore_exposed_set" else self.exposed
+        is_current = all(item.code_version == self.code_versions[item.voter] for item in members)
+        is_free = busy_voters.isdisjoint(item.voter for item in members)
+        if (
+            mutant == "no_restoration"
+            or self.is_abandoned
+            or entry.number in self.used_ids
+            or not (entry.has_proof or mutant == "restore_unproven_set")
+            or not (is_current or mutant == "restore_revoked_code")
+            or not (is_free or mutant == "restore_busy_voter")
+            or sum(x.is_exclusive and x.voter not in exposed for x in members) < MIN_SET_SIZE
+        ):
+            return False
+        require_invariant(entry.has_proof, "proven deposit lost")
+        self.used_ids.add(entry.number)
+        self.open_sets[entry.number] = members
+        self.restored_ids.add(entry.number)
+        for deposit in members:
+            require_invariant(deposit.voter not in busy_voters, "overlapping sets")
+            if mutant != "restore_keeps_new_deposit" or self.pending.get(deposit.voter) == deposit:
+                self.pending.pop(deposit.voter, None)
+            self.set_members.add(deposit.voter)
+        self.has_reserve &= sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE
+        return True
+
+    def _apply_set_committed(self, entry: Entry) -> bool:
+        if self.is_abandoned or self.open_sets.get(entry.number) != entry.ballots:
+            return False
+        self._count_ballots(self.open_sets.pop(entry.number))
+        self.set_members -= {deposit.voter for deposit in entry.ballots}
+        return True
+
+    def _count_ballots(self, ballots: tuple[Ballot, ...]) -> None:
+        voters = {ballot.voter for ballot in ballots}
+        require_invariant(len(voters) >= MIN_SET_SIZE, "subtotal under 10")
+        require_invariant(not voters & self.counted, "voter counted twice")
+        self.subtotals.append(ballots)
+        self.counted |= voters
+
+    def _apply_amended(self, entry: Entry) -> bool:
+        voter = entry.number
+        has_deposit = voter in self.pending and self.mutant != "amend_depositor"
+        is_busy = voter in self.reservations or voter in self.set_members or has_deposit
+        if is_busy or voter in self.counted or self.has_grace_ended:
+            return False
+        self.code_versions[voter] += 1
+        return True
+
+    def _apply_recovered(self, _entry: Entry) -> bool:
+        self.awaits_officer, self.has_reserve = True, False
+        self.recovery_count += 1
+        for number in set(self.reservations.values()):
+            self._apply_cluster_aborted(Entry("cluster_aborted", number))
+        if self.mutant != "recovery_keeps_checks":
+            self.checks.clear()
+        return True
+
+    def _apply_voting_resumed(self, _entry: Entry) -> bool:
+        self.awaits_officer = False
+        return True
+
+    def _apply_grace_ended(self, _entry: Entry) -> bool:
+        self.has_grace_ended = True
+        return True
+
+    def _apply_deposits_abandoned(self, entry: Entry) -> bool:
+        is_stated = entry.has_proof or self.mutant == "early_abandonment"
+        self.is_abandoned |= self.has_grace_ended and is_stated and self.mutant != "no_abandonment"
+        return self.is_abandoned
+
+    def _apply_election_closed(self, _entry: Entry) -> bool:
+        has_last_set = sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE
+        has_last_set &= self.mutant != "close_without_last_set"
+        is_settled = self.is_abandoned or not (has_last_set or self.open_sets)
+        self.is_closed = self.has_grace_ended and not self.reservations and is_settled
+        return self.is_closed

@@ -1,0 +1,98 @@
+"""A randomized safety model of the standing cluster, with one mutant for each safety rule.
+
+Usage: python -m tests.standing_model.run [SEED_COUNT]
+"""
+
+import sys
+from collections import Counter
+from multiprocessing import Pool
+from random import Random
+
+from tests.standing_model.fork_phase import run_fork_phase
+from tests.standing_model.ledger import InvariantError
+from tests.standing_model.voting_phase import VotingPhase
+
+LEDGER_MUTANTS = {
+    "unattested_opening": "a cluster may reserve voters without their joins",
+    "no_permit": "a device releases in a cluster that the ledger does not have",
+    "abort_exposes_nobody": "an abort without a dissolve proof leaves its voters unexposed",
+    "reserve_exclusive": "a cluster may reserve a voter with an exclusive deposit",
+    "reserve_set_member": "a cluster may reserve a member of an open set",
+    "trust_exclusive_flag": "an exposed voter's deposit may be exclusive",
+    "exposed_device_deals": "an exposed device deals again",
+    "exclusive_device_deals": "a device deals after an exclusive deposit",
+    "exposed_device_is_exclusive": "an exposed device signs an exclusive deposit",
+    "deposit_after_count": "a counted voter may deposit",
+    "keep_superseded_deposit": "a peer subtotal leaves its voters' deposits pending",
+    "deposit_after_void": "a key may deposit again after a complaint",
+    "replace_deposit": "a pending deposit may be replaced",
+    "degree_t": "a set needs t releases, and each confirmation needs valid shares",
+    "no_code_check": "a deposit need not have the current code",
+    "amend_depositor": "an amendment may revoke the code of a pending deposit",
+    "no_resumption": "deposits are accepted before the officer resumes voting",
+    "unverified_complaint": "a complaint needs no proof",
+    "no_checks": "a set may name deposits that t trustees have not checked",
+    "no_pending_check": "a set may name a deposit that is not pending",
+    "sum_reserved_voter": "a set may name a voter of an open cluster",
+    "no_reserve": "a set may leave under ten exclusive deposits",
+    "recovery_keeps_checks": "checks survive a recovery",
+    "forget_dropped_sets": "a trustee forgets the sets that a recovery dropped",
+    "close_without_last_set": "the election may close with ten exclusive deposits",
+    "early_abandonment": "deposits may be abandoned while the trustees work",
+    "no_abandonment": "nothing ends the wait for lost trustees",
+    "no_restoration": "a set that a recovery dropped cannot be opened again",
+    "restore_unproven_set": "a restored set needs no proof that a ledger opened it",
+    "restore_partial_set": "a restored set omits the voters who are not free, under its old ID",
+    "restore_busy_voter": "a restored set may have a voter who is counted or in another sum",
+    "restore_revoked_code": "a restored set may have a deposit under a withdrawn code",
+    "restore_exposed_set": "exposed voters count toward the ten of a restored set",
+    "restore_keeps_new_deposit": "a restored set leaves its voters' newer deposits pending",
+    "cold_start_ignores_mirror": "a cold start does not ask the trustees",
+}
+TRUSTEE_MUTANTS = {
+    "no_roll_check": "a trustee does not verify the joins against the roll",
+    "no_minimum_set": "a trustee confirms a set of under ten",
+    "count_fallback_deposits": "fallback deposits count toward the ten",
+    "remember_deposits_only": "a trustee remembers deposits instead of voters",
+    "confirm_before_fsync": "a trustee confirms before its record is durable",
+    "no_certificate": "a trustee releases without t confirmations",
+    "simple_majority": "3 of 5 trustees, of whom one is malicious or restored",
+}
+
+
+def run_seed(seed: int, mutant: str) -> tuple[str | None, Counter]:
+    """Return the name of the invariant that `seed` violates, or None, and the coverage."""
+    rng, coverage = Random(seed), Counter()
+    try:
+        if mutant not in TRUSTEE_MUTANTS:
+            VotingPhase(rng, mutant, coverage).run_phase()
+        for _ in range(0 if mutant in LEDGER_MUTANTS else 20):
+            run_fork_phase(rng, mutant, coverage)
+    except InvariantError as error:
+        return error.args[0], coverage
+    return None, coverage
+
+
+def find_failure(mutant: str, seed_count: int) -> str | None:
+    for seed in range(seed_count):
+        if name := run_seed(seed, mutant)[0]:
+            return f"seed {seed}: {name}"
+    return None
+
+
+def print_report(seed_count: int) -> bool:
+    """Return whether the design passes `seed_count` seeds and every mutant fails."""
+    mutants = LEDGER_MUTANTS | TRUSTEE_MUTANTS
+    with Pool(4) as pool:
+        results = pool.starmap(run_seed, [(seed, "") for seed in range(seed_count)])
+        outcomes = pool.starmap(find_failure, [(mutant, seed_count) for mutant in mutants], 1)
+    failures = [(seed, name) for seed, (name, _) in enumerate(results) if name]
+    print(f"design: {len(failures)} of {seed_count} seeds fail {failures[:8]}")
+    print(f"coverage: {dict(sum((coverage for _, coverage in results), Counter()))}")
+    for (mutant, description), outcome in zip(mutants.items(), outcomes, strict=True):
+        print(f"{mutant} ({description}): {outcome or 'SURVIVED'}")
+    return not failures and all(outcomes)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if print_report(int(sys.argv[1]) if len(sys.argv) > 1 else 2000) else 1)
