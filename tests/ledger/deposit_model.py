@@ -5,7 +5,9 @@ It takes signatures as valid, and asserts the safety properties on every accepte
 
 from collections import Counter
 from dataclasses import dataclass, field
+from itertools import combinations
 from math import ceil
+from operator import itemgetter
 
 from ruvera.election import deposit_entries, entries
 from ruvera.election.amendments import Amended, AmendmentKind, VotingResumed
@@ -110,7 +112,7 @@ class DepositModel:
                 )
             case deposit_entries.DepositsAbandoned():
                 assert self.has_grace_ended and not self.is_total_final and not self.awaits_recovery
-                self.pending, self.sets = {}, {}
+                self._abandon_deposits()
             case entries.ClusterOpened():
                 self._open_cluster(entry, verdict)
             case entries.ClusterReassigned():
@@ -167,6 +169,25 @@ class DepositModel:
                     deposit.checks[entry.trustee] = check
             if list(deposit.checks.values()).count("unusable") > self.fault_limit:
                 del self.pending[voter]
+
+    def _abandon_deposits(self):
+        choices = []
+        for trustees in combinations(
+            range(self.manifest.trustee_count), self.manifest.trustee_threshold
+        ):
+            checks = {
+                voter: {deposit.checks.get(trustee) for trustee in trustees}
+                for voter, deposit in self.pending.items()
+            }
+            kept = [x for x in checks if "unusable" not in checks[x] and x not in self.reserved]
+            count = sum(self.is_exclusive(x) and checks[x] == {"exclusive"} for x in kept)
+            if count >= MIN_SET_SIZE and all(None not in item for item in checks.values()):
+                choices.append(((len(kept), count), kept))
+        _, kept = max(choices, key=itemgetter(0), default=(None, self.pending))
+        if len(kept) < len(self.pending):
+            self.pending = {voter: self.pending[voter] for voter in kept}
+        else:
+            self.pending, self.sets = {}, {}
 
     def _open_set(self, entry, verdict, recovery_digest):
         selection = self.select_voters(entry.trustees, bool(entry.statements))

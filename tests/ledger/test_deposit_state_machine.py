@@ -339,7 +339,20 @@ class DepositMachine(RuleBasedStateMachine):
                 for trustee in ledger.trustees
             )
             assert ledger.append_entry(ledger.create_abandonment(has_officer=True)).is_accepted
+            self.count_unblocked_deposits()
         assert ledger.close_election().is_accepted
+
+    def count_unblocked_deposits(self):
+        """An abandonment that keeps some deposits lets them form a set."""
+        ledger, deposits = self.ledger, self.ledger.state.deposits
+        set_count, ledger.trustees = deposits.set_count, deposits.choose_trustees()
+        while open_set := ledger.open_set():
+            assert ledger.commit_set(open_set).is_accepted
+        # False fallback checks can keep the reserve locked while several sets are needed.
+        is_locked = deposits.pending.count_available(ledger.trustees).fallback_count > MAX_PER_KIND
+        assert deposits.is_abandoned or deposits.set_count > set_count or is_locked
+        if not deposits.is_settled:
+            assert ledger.append_entry(ledger.create_abandonment(has_officer=True)).is_accepted
 
 
 @pytest.mark.timeout(300)

@@ -291,6 +291,7 @@ def test_scan_of_a_slow_disk_returns_to_the_event_loop(election, monkeypatch):
     def read_slowly(_index):
         read_times_s.append(election.world.now_s)
         host.runtime._monotonic_origin_s += TICK_INTERVAL_S
+        return True
 
     host.crash()
     host.start()

@@ -45,7 +45,9 @@ def reduce_rows(rows: list[list[int]]) -> list[list[int]]:
     for row in rows:
         for pivot, other in basis:
             if factor := row[pivot]:
-                row = [(left - factor * right) % PRIME for left, right in zip(row, other)]
+                row = [
+                    (left - factor * right) % PRIME for left, right in zip(row, other, strict=True)
+                ]
         if (pivot := next((index for index, item in enumerate(row) if item), None)) is not None:
             inverse = pow(row[pivot], -1, PRIME)
             basis.append((pivot, [item * inverse % PRIME for item in row]))

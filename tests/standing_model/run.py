@@ -1,6 +1,8 @@
 """A randomized safety model of the standing cluster, with one mutant for each safety rule.
 
 Usage: python -m tests.standing_model.run [SEED_COUNT]
+
+The rarest mutants need 20,000 seeds.
 """
 
 import sys
@@ -95,4 +97,4 @@ def print_report(seed_count: int) -> bool:
 
 
 if __name__ == "__main__":
-    sys.exit(0 if print_report(int(sys.argv[1]) if len(sys.argv) > 1 else 2000) else 1)
+    sys.exit(0 if print_report(int(sys.argv[1]) if len(sys.argv) > 1 else 20_000) else 1)

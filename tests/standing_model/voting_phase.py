@@ -5,6 +5,7 @@ recoveries truncate the log.
 """
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -63,6 +64,7 @@ class VotingPhase:
             self._run_trustees: 14, self._open_set: 14, self._replay_entry: 6,
             self._reissue_code: 2, self._replace_devices: 2, self._toggle_trustee: 2,
             self._forge_complaint: 1, self._update_mirror: 3, self._resume_voting: 6,
+            self._retry_dropped_voters: 4 * has_truncations,
             self._restore_set: rng.choice((0, 1, 6)) * has_truncations,
             self._restore_snapshots: 0.5 * has_truncations, self._recover_ledger: has_truncations,
         }  # fmt: skip
@@ -142,6 +144,16 @@ class VotingPhase:
                 require_invariant(is_restored, "dropped set stays uncounted")
                 self._coverage["restored sets"] += 1
 
+    def _retry_dropped_voters(self) -> None:
+        """Have the members of the last set vote again with peers, on new devices."""
+        if self._opened_sets and max(self._opened_sets) not in self.ledger.used_ids:
+            voters = [item.voter for item in self._opened_sets[max(self._opened_sets)][0]]
+            for voter in voters:
+                self._devices[voter] += VOTER_COUNT
+            self._open_cluster(voters)
+            self._end_cluster()
+            self._end_cluster()
+
     def _restore_set(self) -> None:
         """Submit any set of any branch, or forge one from deposits that were ever sent."""
         if self._opened_sets and self._rng.random() < 0.8:
@@ -182,13 +194,13 @@ class VotingPhase:
         version = 0 if self._rng.random() < 0.2 else self._officer_versions[voter]
         return Ballot(self._serial, voter, self._devices[voter], version)
 
-    def _open_cluster(self) -> None:
+    def _open_cluster(self, candidates: Iterable[int] = range(VOTER_COUNT)) -> None:
         unavailable = set() if self._mutant == "exposed_device_deals" else set(self._dealt_devices)
         if self._mutant != "exclusive_device_deals":
             unavailable |= self._exclusive_devices
         voters = [
             voter
-            for voter in range(VOTER_COUNT)
+            for voter in candidates
             if voter not in self.ledger.counted and self._devices[voter] not in unavailable
         ]
         voters = self._rng.sample(voters, min(len(voters), self._rng.randint(14, 24)))

@@ -10,6 +10,7 @@ from ruvera.election.deposit_entries import DepositSummary, sign_trustee_entry
 from ruvera.election.entries import Verdict
 from ruvera.election.limits import compute_holder_count
 from ruvera.ledger.deposits import OpenSet
+from ruvera.serialization import encode
 from tests.support.elections import OFFICER_KEY, TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger, sign_as_servers
 
@@ -116,6 +117,14 @@ class DepositLedgerBuilder(LedgerBuilder):
     def abort_cluster(self, cluster_id: bytes) -> Verdict:
         """Abort a cluster without a dissolve proof, which exposes its voters."""
         return self.append_entry(entries.ClusterAborted(cluster_id))
+
+
+def create_restoration(ledger: LedgerBuilder) -> deposit_entries.SetRestored:
+    """Return the entry that restores the last open set of `ledger` on another branch."""
+    *_, open_set = ledger.state.deposits.open_sets.values()
+    summaries = tuple(deposit.summary for deposit in open_set.members)
+    opening = encode(ledger.prove_entry(open_set.opened_index))
+    return deposit_entries.SetRestored(opening, open_set.recovery_digest, summaries)
 
 
 def open_deposit_ledger(voter_count: int = 100, trustee_count: int = 4) -> DepositLedgerBuilder:

@@ -19,13 +19,14 @@ OTHER_TRUSTEES = (1, 2, 3)
 
 
 class ScriptedServers:
-    """Implements TrusteeNetwork. Every submitted entry is appended, and listed in `submissions`."""
+    """Implements TrusteeNetwork. It lists `submissions`, and appends all but `ignored_types`."""
 
     def __init__(self, election):
         self.election, self.manifest = election, election.manifest
         self.ledger = open_ledger(election)
         self.shares = {}  # by deposit digest
         self.submissions = []
+        self.ignored_types = ()
         self.uploaded_digests = set()
         self.demanded_digests = set()
         self.rewrite_share = lambda _server, item: item
@@ -128,7 +129,8 @@ class ScriptedServers:
     async def submit_entry(self, _server, payload):
         self.submissions.append(entries.decode_entry(payload))
         self.on_submission(self.submissions[-1])
-        self.ledger.append_payload(payload)
+        if not isinstance(self.submissions[-1], self.ignored_types):
+            self.ledger.append_payload(payload)
         return SubmissionReply()
 
     async def exchange_public_deposits(self, _server, publics):

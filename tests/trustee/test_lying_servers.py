@@ -9,11 +9,13 @@ from ruvera.election.deposit_entries import (
     DepositVoided,
     SetConfirmed,
     SetReleased,
+    SetRestored,
 )
 from ruvera.ledger.pending_deposits import Check
 from ruvera.runtime import Table
 from tests.simulation.trustees import SimulatedTrustee
 from tests.simulation.world import World
+from tests.support.deposit_ledgers import create_restoration
 from tests.support.elections import create_test_election
 from tests.trustee.scripted_servers import ScriptedServers
 
@@ -57,7 +59,8 @@ def restart_trustee(trustee):
 
 def run_set(servers, trustee, voters):
     """Record `voters`, and certify their set without the trustee. Return the set's ID."""
-    servers.record_deposits(voters)
+    if voters:
+        servers.record_deposits(voters)
     set_id = servers.open_set()
     servers.confirm_set(set_id)
     run_trustee(trustee)
@@ -231,6 +234,7 @@ def test_voter_of_a_dropped_set_is_refused_without_the_officer(servers, trustee)
     restart_trustee(trustee)
     # A recovery after the grace pauses nothing, so the servers need no officer.
     servers.truncate_ledger(size)
+    servers.ledger.count_ballots(range(29, 39))  # So the set cannot be restored.
     servers.record_deposits(range(11))
     servers.ledger.end_grace()
     servers.recover_ledger(len(servers.ledger.log))
@@ -246,9 +250,10 @@ def test_voter_of_a_dropped_set_is_refused_without_the_officer(servers, trustee)
 def test_voter_of_a_dropped_set_is_no_one_of_the_ten(servers, trustee, new_voter_count):
     servers.record_deposits(TEN_VOTERS)
     size = len(servers.ledger.log)
-    servers.confirm_set(servers.open_set())
-    run_trustee(trustee)
-    servers.recover_ledger(size)
+    run_set(servers, trustee, [39])
+    servers.truncate_ledger(size)
+    servers.ledger.count_ballots(range(30, 40))  # So the set cannot be restored.
+    servers.recover_ledger(len(servers.ledger.log))
     run_trustee(trustee)
     assert list_checks(servers) == [None] * 10
     servers.ledger.resume_voting()
@@ -260,7 +265,7 @@ def test_voter_of_a_dropped_set_is_no_one_of_the_ten(servers, trustee, new_voter
 
 
 def test_voter_is_in_no_third_set(servers, trustee):
-    size, set_ids = len(servers.ledger.log), []
+    size, set_ids, servers.ignored_types = len(servers.ledger.log), [], SetRestored
     for first_voter in (1, 11, 21):
         set_ids.append(run_set(servers, trustee, [0, *range(first_voter, first_voter + 10)]))
         servers.recover_ledger(size)
@@ -268,6 +273,60 @@ def test_voter_is_in_no_third_set(servers, trustee):
         size = len(servers.ledger.log)
         restart_trustee(trustee)
     assert list_signed_sets(servers, SetConfirmed | SetReleased) == set_ids[:2]
+
+
+@pytest.mark.parametrize("recovery_count", [1, 2])
+def test_dropped_set_is_restored_with_the_same_sum(servers, trustee, recovery_count):
+    size = len(servers.ledger.log)
+    set_id = run_set(servers, trustee, TEN_VOTERS)
+    (release,) = set(servers.list_submissions(SetReleased))
+    for _ in range(recovery_count):
+        trustee.crash()
+        servers.truncate_ledger(size)
+        if not servers.ledger.state.recoveries:
+            servers.record_deposits([0], seed=1)
+        servers.recover_ledger(len(servers.ledger.log))
+        size = len(servers.ledger.log)
+        servers.submissions.clear()
+        trustee.start()
+        run_trustee(trustee)
+        servers.confirm_set(set_id)
+        run_trustee(trustee)
+        assert set(servers.list_submissions(SetReleased)) == {release}
+        assert not servers.list_submissions(DepositsChecked)
+
+
+def test_same_voters_with_one_new_deposit_are_refused(servers, trustee):
+    servers.ignored_types = SetRestored
+    servers.record_deposits(range(9))
+    size = len(servers.ledger.log)
+    set_id = run_set(servers, trustee, [9])
+    servers.recover_ledger(size)
+    servers.ledger.resume_voting()
+    servers.record_deposits([9], seed=1)
+    other_id = run_set(servers, trustee, [])
+    assert other_id != set_id
+    assert list_signed_sets(servers, SetConfirmed | SetReleased) == [set_id]
+
+
+def test_limit_restored_set_is_refused_after_a_rival_of_another_dropped_branch(servers, trustee):
+    """Two recoveries have dropped overlapping sets, and another trustee restores the first."""
+    trustee.crash()
+    size = len(servers.ledger.log)
+    servers.record_deposits(TEN_VOTERS)
+    servers.open_set()
+    restoration = create_restoration(servers.ledger)
+    servers.recover_ledger(size)
+    servers.ledger.resume_voting()
+    size = len(servers.ledger.log)
+    trustee.start()
+    rival_id = run_set(servers, trustee, range(1, 11))
+    servers.recover_ledger(size)
+    assert servers.ledger.append_entry(restoration).is_accepted
+    servers.ledger.resume_voting()
+    run_trustee(trustee)
+    assert list_signed_sets(servers, SetConfirmed | SetReleased) == [rival_id]
+    assert trustee.trustee.get_status().refused_set_count == 1
 
 
 def test_set_finishes_from_the_trustees_disk_after_the_servers_lose_its_deposits(servers, trustee):

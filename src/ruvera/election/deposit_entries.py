@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE, SigningKey, verify_signature
 from ruvera.election.checkpoint import ServerSignature
-from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE
+from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE, MAX_SET_SIZE
 from ruvera.election.manifest import MAX_TRUSTEE_COUNT, Manifest
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Index, Record, encode
@@ -61,11 +61,6 @@ class DepositConflict(Record, frozen=True):
     reason: ConflictReason
     reference: bytes = b""
 
-    @property
-    def is_skipped(self) -> bool:
-        """Whether the entry did not record the voter's deposit."""
-        return self.reason is not ConflictReason.RESERVED
-
 
 class DepositsChecked(Record, frozen=True, tag="deposits_checked"):
     """A trustee's checks, by deposit number. A recovery may reassign the numbers."""
@@ -100,6 +95,18 @@ class SetOpened(Record, frozen=True, tag="set_opened"):
     statements: tuple[ServerSignature, ...] = ()
 
 
+class SetRestored(Record, frozen=True, tag="set_restored"):
+    """Opens a set that a recovery has dropped again, with the same deposits and the same ID.
+
+    `opening` is the encoded ProvenEntry of its SetOpened on the dropped branch. That verdict's
+    `members_digest` covers the other fields, so the entry needs no signature.
+    """
+
+    opening: bytes
+    recovery_digest: bytes
+    deposits: Annotated[tuple[DepositSummary, ...], Meta(max_length=MAX_SET_SIZE)]
+
+
 class SetConfirmed(Record, frozen=True, tag="set_confirmed"):
     """A trustee's statement that it has verified the set and durably recorded its voters."""
 
@@ -120,6 +127,8 @@ class SetReleased(Record, frozen=True, tag="set_released"):
 class DepositsAbandoned(Record, frozen=True, tag="deposits_abandoned"):
     """Drops all deposits and open sets, after the ledger has stalled at `progress_count`.
 
+    If some deposits only keep the others from a last set, it drops just those.
+
     Without `officer_signature`, each statement also means that the server's operator consents.
     """
 
@@ -131,7 +140,9 @@ class DepositsAbandoned(Record, frozen=True, tag="deposits_abandoned"):
 
 # The entries that carry one trustee's signature on `compute_trustee_digest`.
 TrusteeEntry = DepositsChecked | SetConfirmed | SetReleased
-DepositEntry = DepositsRecorded | DepositVoided | SetOpened | DepositsAbandoned | TrusteeEntry
+# All that a trustee may submit.
+TrusteeSubmission = TrusteeEntry | DepositVoided | SetRestored
+DepositEntry = DepositsRecorded | SetOpened | DepositsAbandoned | TrusteeSubmission
 
 _TrusteeEntryT = TypeVar("_TrusteeEntryT", bound=TrusteeEntry)
 
@@ -148,6 +159,17 @@ def compute_set_id(
 ) -> bytes:
     """Return the ID of the set of `deposit_digests`, which are in the order of their numbers."""
     return hash_fields("set", manifest_digest, recovery_digest, b"".join(deposit_digests))
+
+
+def compute_members_digest(
+    manifest_digest: bytes,
+    election_key: bytes,
+    recovery_digest: bytes,
+    deposits: Sequence[DepositSummary],
+) -> bytes:
+    """Return the `members_digest` of the verdict that opens the set of `deposits`."""
+    fields = (manifest_digest, election_key, recovery_digest, encode(deposits))
+    return hash_fields("set-members", *fields)
 
 
 def compute_abandonment_digest(manifest_digest: bytes, recovery_digest: bytes) -> bytes:

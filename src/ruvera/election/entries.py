@@ -320,19 +320,22 @@ class Rejection(StrEnum):
     NO_CONTRADICTION = "no_contradiction"
     RETIRED = "retired"
     DEPOSIT_NOT_PENDING = "deposit_not_pending"
+    VOTER_NOT_FREE = "voter_not_free"
 
 
 class Verdict(Record, frozen=True):
     """The state machine's decision on one entry.
 
     `unreserved_voters` applies to ClusterOpened. `is_dissolved` applies to ClusterAborted, and
-    is true if its dissolve proof is valid. `conflicts` applies to DepositsRecorded.
+    is true if its dissolve proof is valid. `conflicts` applies to DepositsRecorded, and
+    `members_digest` to SetOpened.
     """
 
     rejection: str | None = None
     unreserved_voters: VoterIndexes = ()
     is_dissolved: bool = False
     conflicts: tuple[DepositConflict, ...] = ()
+    members_digest: bytes = b""
 
     @property
     def is_accepted(self) -> bool:
@@ -374,8 +377,10 @@ def try_decode_entry(payload: bytes) -> Entry | None:
 
 
 def encode_verdict(verdict: Verdict) -> bytes:
-    """Return the canonical encoding of `verdict`, which omits empty `conflicts`."""
-    return encode(verdict if verdict.conflicts else msgspec.structs.astuple(verdict)[:-1])
+    """Return the canonical encoding of `verdict`, without its last two fields if empty."""
+    if verdict.members_digest:
+        return encode(verdict)
+    return encode(msgspec.structs.astuple(verdict)[: -1 if verdict.conflicts else -2])
 
 
 def decode_verdict(data: bytes) -> Verdict:

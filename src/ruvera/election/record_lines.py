@@ -86,10 +86,12 @@ def encode_line_fields(line: LedgerLine, entry_version: int) -> tuple[bytes, byt
 
 
 def convert_verdict_to_json(verdict: bytes) -> dict[str, Any]:
-    """Return the readable form of the encoded `verdict`, which likewise omits empty `conflicts`."""
+    """Return the readable form of the encoded `verdict`, which omits the same empty fields."""
     fields: dict[str, Any] = convert_to_json(decode_verdict(verdict))
-    if not fields["conflicts"]:
-        del fields["conflicts"]
+    for name in ("members_digest", "conflicts"):
+        if fields[name]:
+            break
+        del fields[name]
     return fields
 
 

@@ -14,9 +14,11 @@ from math import ceil
 from typing import NamedTuple
 
 from ruvera.election.deposit_entries import (
+    ConflictReason,
     DepositConflict,
     DepositsChecked,
     DepositsRecorded,
+    DepositSummary,
     SetConfirmed,
     SetReleased,
 )
@@ -41,7 +43,8 @@ RESERVE_MARGIN = 2
 class OpenSet(NamedTuple):
     """A set without a subtotal. `members` are ordered by number.
 
-    The digests and `amendment_count` are those of the state at `opened_index`.
+    The digests and `amendment_count` are those of the state at `opened_index`. A restored set keeps
+    its first `recovery_digest`, and names no `trustees`.
     """
 
     set_id: bytes
@@ -200,6 +203,10 @@ class DepositState:
         )
         return sorted(UncountedDeposit(*item) for item in reasons.items())
 
+    def count_exclusive(self, summaries: Iterable[DepositSummary]) -> int:
+        """Return how many of `summaries` are exclusive, and of a voter who is not exposed."""
+        return sum(x.is_exclusive and not self.is_exposed(x.voter_index) for x in summaries)
+
     def choose_trustees(self, candidates: Collection[int] | None = None) -> tuple[int, ...]:
         """Return the threshold of `candidates` with the most available deposits.
 
@@ -244,16 +251,29 @@ class DepositState:
         self, entry: DepositsRecorded, conflicts: Iterable[DepositConflict], ledger_index: int
     ) -> None:
         """Number and add the deposits of `entry` that `conflicts` do not skip."""
-        skipped_voters = {item.voter_index for item in conflicts if item.is_skipped}
+        reasons = {item.voter_index: item.reason for item in conflicts}
         for item in entry.deposits:
-            if item.voter_index in skipped_voters:
-                continue
-            fields = (item.voter_index, item.granted_key, item.is_exclusive, item.digest)
-            deposit = RecordedDeposit(self.recorded_count, *fields, entry.holders, ledger_index)
-            self.recorded_count += 1
-            self._deposits[item.voter_index] = deposit
-            self._deletion_reasons.pop(item.voter_index, None)
-            self.pending.add_deposit(deposit, self._compute_standing(deposit))
+            reason = reasons.get(item.voter_index)
+            if reason in (None, ConflictReason.RESERVED):
+                self._add_deposit(item, entry.holders, ledger_index)
+            elif (
+                reason is ConflictReason.HAS_DEPOSIT
+                and (deposit := self._deposits[item.voter_index]).ledger_index is None
+            ):
+                # The verdict names the voter's deposit, and so proves a restored one.
+                self._deposits[item.voter_index] = deposit._replace(ledger_index=ledger_index)
+
+    def restore_deposits(self, summaries: Iterable[DepositSummary]) -> list[RecordedDeposit]:
+        """Number and add the members of a dropped set, in place of their voters' pending ones."""
+        members = []
+        for item in summaries:
+            if previous := self._deposits.get(item.voter_index):
+                self.pending.remove_deposit(previous.number)
+            if previous and previous.digest == item.digest:
+                members.append(self._add_deposit(item, previous.holders, previous.ledger_index))
+            else:
+                members.append(self._add_deposit(item, (), None))
+        return members
 
     def record_checks(self, entry: DepositsChecked) -> None:
         """Record the new checks in `entry`, and delete the deposits that became unusable."""
@@ -301,6 +321,22 @@ class DepositState:
             del self._set_ids[deposit.voter_index], self._deposits[deposit.voter_index]
             self._forget_voter(deposit.voter_index)
 
+    def abandon_blocking_deposits(self) -> bool:
+        """Drop the pending deposits that keep the others from a last set. Return whether any did.
+
+        Those are the ones that `t` trustees have checked, but cannot all use.
+        """
+        pending, indexes = self.pending, range(self._manifest.trustee_count)
+        trustees = self.choose_trustees([x for x in indexes if not pending.count_unchecked(x)])
+        counts = pending.count_available(trustees)
+        if not trustees or counts.exclusive_count < MIN_SET_SIZE or sum(counts) == len(pending):
+            return False
+        self.progress_count += 1
+        available = set(pending.list_oldest(trustees, counts))
+        for deposit in [item for item in pending.iterate_deposits() if item not in available]:
+            self._delete_deposit(deposit, UncountedReason.ABANDONED)
+        return True
+
     def abandon_deposits(self, ledger_index: int) -> None:
         """Drop all deposits and open sets. No deposit may be recorded afterwards."""
         self.abandoned_index = ledger_index
@@ -327,6 +363,17 @@ class DepositState:
                 if deposit := self._deposits.pop(voter, None):
                     self.pending.remove_deposit(deposit.number)
                 self._forget_voter(voter)
+
+    def _add_deposit(
+        self, item: DepositSummary, holders: tuple[int, ...], ledger_index: int | None
+    ) -> RecordedDeposit:
+        fields = (item.voter_index, item.granted_key, item.is_exclusive, item.digest)
+        deposit = RecordedDeposit(self.recorded_count, *fields, holders, ledger_index)
+        self.recorded_count += 1
+        self._deposits[item.voter_index] = deposit
+        self._deletion_reasons.pop(item.voter_index, None)
+        self.pending.add_deposit(deposit, self._compute_standing(deposit))
+        return deposit
 
     def _compute_standing(self, deposit: RecordedDeposit) -> Standing:
         voter = deposit.voter_index

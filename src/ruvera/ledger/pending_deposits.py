@@ -14,11 +14,15 @@ from typing import NamedTuple
 
 from sortedcontainers import SortedDict, SortedList
 
+from ruvera.election.deposit_entries import DepositSummary
 from ruvera.election.manifest import Manifest
 
 
 class RecordedDeposit(NamedTuple):
-    """A deposit that the entry at `ledger_index` recorded. `is_exclusive` is the device's flag."""
+    """A deposit that the entry at `ledger_index` proves. `is_exclusive` is the device's flag.
+
+    A deposit that only a SetRestored names has neither `holders` nor a `ledger_index`.
+    """
 
     number: int
     voter_index: int
@@ -26,7 +30,12 @@ class RecordedDeposit(NamedTuple):
     is_exclusive: bool
     digest: bytes
     holders: tuple[int, ...]
-    ledger_index: int
+    ledger_index: int | None
+
+    @property
+    def summary(self) -> DepositSummary:
+        """The fields that a ledger entry states."""
+        return DepositSummary(self.voter_index, self.granted_key, self.is_exclusive, self.digest)
 
 
 class Check(Enum):

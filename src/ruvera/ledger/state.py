@@ -29,6 +29,7 @@ from ruvera.election.deposit_entries import (
     SetConfirmed,
     SetOpened,
     SetReleased,
+    SetRestored,
     compute_set_id,
 )
 from ruvera.election.entries import (
@@ -384,24 +385,38 @@ class ElectionState:
                 self.deposits.void_deposit(entry.voter_index)
             case SetOpened():
                 self._open_set(entry)
+            case SetRestored():
+                members = self.deposits.restore_deposits(entry.deposits)
+                exclusive_count = self.deposits.count_exclusive(entry.deposits)
+                self._add_set(members, exclusive_count, entry.recovery_digest)
             case SetConfirmed() | SetReleased():
                 self.deposits.advance_set(entry)
             case DepositsAbandoned():
-                self.deposits.abandon_deposits(self.size)
+                if not self.deposits.abandon_blocking_deposits():
+                    self.deposits.abandon_deposits(self.size)
 
     def _open_set(self, entry: SetOpened) -> None:
         counts = self.count_set_members(entry.trustees, bool(entry.statements))
         if counts is None:
             raise InvariantError(f"the accepted entry {self.size} opens no set")
-        members = tuple(self.deposits.pending.list_oldest(entry.trustees, counts))
+        members = self.deposits.pending.list_oldest(entry.trustees, counts)
+        self._add_set(members, counts.exclusive_count, self.recovery_digest, entry.trustees)
+
+    def _add_set(
+        self,
+        members: Sequence[RecordedDeposit],
+        exclusive_count: int,
+        recovery_digest: bytes,
+        trustees: tuple[int, ...] = (),
+    ) -> None:
         digests = (deposit.digest for deposit in members)
         open_set = OpenSet(
-            compute_set_id(self.manifest.digest, self.recovery_digest, digests),
-            entry.trustees,
-            members,
-            counts.exclusive_count,
+            compute_set_id(self.manifest.digest, recovery_digest, digests),
+            trustees,
+            tuple(members),
+            exclusive_count,
             self.size,
-            self.recovery_digest,
+            recovery_digest,
             self.prefix_digest,
             len(self.amendments.entries),
         )

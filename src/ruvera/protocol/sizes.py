@@ -3,7 +3,7 @@
 from ruvera.crypto.ballot import compute_ballot_sizes
 from ruvera.crypto.channel import TAG_SIZE
 from ruvera.crypto.group import POINT_SIZE, SCALAR_SIZE
-from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_threshold
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MAX_EVIDENCE_BYTES, compute_threshold
 from ruvera.election.manifest import Manifest
 
 # The most frequent size of a roster.
@@ -27,6 +27,11 @@ def compute_max_join_bytes(manifest: Manifest) -> int:
 def compute_max_roster_bytes(manifest: Manifest) -> int:
     """Return the limit of a message with all ballots of a cluster: its tickets, or its draft."""
     return MAX_CLUSTER_SIZE * compute_max_join_bytes(manifest) + _FIXED_FIELDS_BYTES
+
+
+def compute_max_evidence_bytes(manifest: Manifest, ballot_count: int) -> int:
+    """Return about the largest evidence of a cluster or a set with `ballot_count` ballots."""
+    return min(MAX_EVIDENCE_BYTES, ballot_count * compute_max_join_bytes(manifest))
 
 
 def count_clusters_within(manifest: Manifest, max_bytes: int) -> int:

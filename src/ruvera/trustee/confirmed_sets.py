@@ -1,18 +1,24 @@
 """The voters of the sets that a trustee has confirmed: the only state that it cannot fetch again.
 
 Two sums that share voters can reveal their difference. A trustee therefore confirms one set for
-each voter, whatever ledger the servers show it. If a recovery has dropped that set, and the officer
-has resumed voting since, it confirms one more, in which the voter is not one of the ten.
+each voter, whatever ledger the servers show it. If a recovery drops that set, the trustee has the
+ledger restore it: the same ID means the same deposits, and so no new sum. If that is impossible,
+and the officer has resumed voting since, it confirms one more set, in which the voter is not one
+of the ten.
 """
 
 from collections.abc import Callable, Iterator, Set
 from enum import Enum, auto
 
+from ruvera.election.deposit_entries import SetRestored
+from ruvera.errors import InvariantError
 from ruvera.runtime import Put, Storage, Table
 from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
 
 _KEY_PREFIX = b"trustee/set/"
+_RESTORATION_PREFIX = b"trustee/restoration/"
 _SCAN_ROW_COUNT = 256
+_decode_restoration = Decoder[SetRestored](SetRestored, "stored set").decode
 
 
 class Eligibility(Enum):
@@ -56,16 +62,27 @@ class ConfirmedSets:
             case _:
                 return Eligibility.NONE
 
-    def add_set(self, item: ConfirmedSet, on_durable: Callable[[], None]) -> None:
-        """Record `item`, and call `on_durable` after the fsync."""
+    def read_restoration(self, set_id: bytes) -> SetRestored:
+        """Return the entry that opens the durable set `set_id` again."""
+        if (data := self._storage.get(Table.METADATA, _RESTORATION_PREFIX + set_id)) is None:
+            raise InvariantError(f"set {set_id.hex()} was stored without its deposits")
+        return _decode_restoration(data)
+
+    def add_set(
+        self, item: ConfirmedSet, restoration: SetRestored, on_durable: Callable[[], None]
+    ) -> None:
+        """Record `item` with its `restoration`, and call `on_durable` after the fsync."""
 
         def handle_fsync() -> None:
             self.durable_ids.add(item.set_id)
             on_durable()
 
         self._index_set(item)
-        row = Put(Table.METADATA, _KEY_PREFIX + item.set_id, encode(item))
-        self._storage.write([row], handle_fsync)
+        rows = [
+            Put(Table.METADATA, _KEY_PREFIX + item.set_id, encode(item)),
+            Put(Table.METADATA, _RESTORATION_PREFIX + item.set_id, encode(restoration)),
+        ]
+        self._storage.write(rows, handle_fsync)
 
     def _index_set(self, item: ConfirmedSet) -> None:
         self.recorded_ids.add(item.set_id)

@@ -1,4 +1,4 @@
-"""Decides which checks, voids, confirmations and releases a trustee owes the ledger.
+"""Decides which checks, voids, restorations, confirmations and releases a trustee owes.
 
 Every decision follows from the ledger's state, the verified deposits and the confirmed sets. So a
 restart, a lost submission and a recovery need no handling of their own.
@@ -11,12 +11,15 @@ from ruvera.election.deposit_entries import (
     DepositVoided,
     SetConfirmed,
     SetReleased,
+    SetRestored,
 )
 from ruvera.election.entries import decode_entry
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.ledger.deposits import OpenSet
 from ruvera.ledger.pending_deposits import Check, RecordedDeposit
+from ruvera.ledger.rules.deposits import find_restoration_obstacle
 from ruvera.protocol.deposit_shares import compute_release
+from ruvera.serialization import encode
 from ruvera.trustee.confirmed_sets import ConfirmedSet, ConfirmedSets, Eligibility
 from ruvera.trustee.context import TrusteeContext
 from ruvera.trustee.deposit_copy import DepositCopy
@@ -35,12 +38,28 @@ class Decisions:
         self._sets = sets
         self._resumption_key: tuple[bytes, bool] | None = None
         self._resumed_digests: set[bytes] = set()
+        # Only a change of the branch drops a set.
+        self._dropped_sets = [
+            sets.read_restoration(set_id)
+            for set_id in sorted(sets.durable_ids)
+            if not ledger.state.deposits.is_set(set_id)
+        ]
+
+    def list_restorations(self) -> list[SetRestored]:
+        """Return an entry for each recorded set that a recovery has dropped, if it can return."""
+        state = self._ledger.state
+        return [item for item in self._dropped_sets if not find_restoration_obstacle(state, item)]
 
     def iterate_checks(self) -> Iterator[tuple[int, Check]]:
         """Yield the number and the check of each pending deposit whose check the ledger lacks."""
         pending, index = self._ledger.state.deposits.pending, self._context.index
+        # A check could delete such a voter's deposit, or put it into another set.
+        restorable_voters = {
+            item.voter_index for entry in self.list_restorations() for item in entry.deposits
+        }
         for deposit in pending.iterate_deposits():
-            if pending.get_check(deposit.number, index) in (None, Check.UNUSABLE):
+            is_due = pending.get_check(deposit.number, index) in (None, Check.UNUSABLE)
+            if is_due and deposit.voter_index not in restorable_voters:
                 check = self._check_deposit(deposit)
                 if check is not None and pending.is_new_check(deposit.number, index, check):
                     yield deposit.number, check
@@ -75,9 +94,8 @@ class Decisions:
                 and not self.is_set_refused(open_set)
             ):
                 digests = tuple(item.recovery_digest for item in state.recoveries)
-                self._sets.add_set(
-                    ConfirmedSet(set_id, digests, open_set.voter_indexes), on_durable
-                )
+                record = ConfirmedSet(set_id, digests, open_set.voter_indexes)
+                self._sets.add_set(record, self._create_restoration(open_set), on_durable)
 
     def iterate_set_entries(self) -> Iterator[SetConfirmed | SetReleased]:
         """Yield the confirmations and releases that the ledger lacks."""
@@ -91,6 +109,13 @@ class Decisions:
                 partial_sum := self._compute_release(open_set)
             ):
                 yield SetReleased(index, set_id, partial_sum)
+
+    def _create_restoration(self, open_set: OpenSet) -> SetRestored:
+        opening = self._ledger.log.prove_entry(open_set.opened_index)
+        if isinstance(entry := decode_entry(opening.payload), SetRestored):
+            return entry
+        summaries = tuple(deposit.summary for deposit in open_set.members)
+        return SetRestored(encode(opening), open_set.recovery_digest, summaries)
 
     def _check_deposit(self, deposit: RecordedDeposit) -> Check | None:
         eligibility = self._get_eligibility(deposit.voter_index)

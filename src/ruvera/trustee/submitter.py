@@ -10,8 +10,8 @@ from ruvera.client.failover import UnreachableError
 from ruvera.election.deposit_entries import (
     MAX_CHECK_COUNT,
     DepositsChecked,
-    DepositVoided,
     TrusteeEntry,
+    TrusteeSubmission,
     sign_trustee_entry,
 )
 from ruvera.election.entries import Entry, encode_entry
@@ -55,13 +55,14 @@ class Submitter:
         # Keyed by each uncommitted entry, and by the number and the check of each deposit.
         self._retries: dict[Hashable, _Retry] = {}
 
-    def iterate_due_entries(self, recovery_digest: bytes) -> Iterator[TrusteeEntry | DepositVoided]:
+    def iterate_due_entries(self, recovery_digest: bytes) -> Iterator[TrusteeSubmission]:
         """Yield the signed entries to submit now, and schedule their repetition."""
         context, decisions = self._context, self._decisions
         checks = list(islice(decisions.iterate_checks(), MAX_CHECK_COUNT))
         voids = list(islice(decisions.iterate_voids(), MAX_UNCOMMITTED_VOID_COUNT))
+        unsigned_entries: list[TrusteeSubmission] = [*decisions.list_restorations(), *voids]
         set_entries = list(decisions.iterate_set_entries())
-        due_keys = self._select_due_keys([*checks, *voids, *set_entries])
+        due_keys = self._select_due_keys([*checks, *unsigned_entries, *set_entries])
         entries: list[TrusteeEntry] = [entry for entry in set_entries if entry in due_keys]
         if due_checks := [item for item in checks if item in due_keys]:
             exclusive, fallback, unusable = (
@@ -73,9 +74,9 @@ class Submitter:
             )
         for entry in entries:
             yield sign_trustee_entry(context.manifest, context.identity.signing_key, entry)
-        yield from (entry for entry in voids if entry in due_keys)
+        yield from (entry for entry in unsigned_entries if entry in due_keys)
 
-    async def submit_entry(self, entry: TrusteeEntry | DepositVoided) -> None:
+    async def submit_entry(self, entry: TrusteeSubmission) -> None:
         """Make one attempt to have a server accept `entry`."""
         await submit_entry(self._context, self._rotation, entry)
 

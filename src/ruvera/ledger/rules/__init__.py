@@ -76,6 +76,7 @@ _PAUSED_BY_ROLLBACK = (
     entries.ElectionClosed,
     deposit_entries.DepositsRecorded,
     deposit_entries.SetOpened,
+    deposit_entries.SetRestored,
     deposit_entries.DepositsAbandoned,
 )
 _ANY_PHASE = tuple(Phase)
@@ -102,6 +103,7 @@ _RULES: _Rules = {
     deposit_entries.DepositsChecked: (_OPEN, deposits.judge_deposits_checked),
     deposit_entries.DepositVoided: (_OPEN, deposits.judge_deposit_voided),
     deposit_entries.SetOpened: (_OPEN, deposits.judge_set_opened),
+    deposit_entries.SetRestored: (_OPEN, deposits.judge_set_restored),
     deposit_entries.SetConfirmed: (_OPEN, deposits.judge_set_confirmed),
     deposit_entries.SetReleased: (_OPEN, deposits.judge_set_released),
     deposit_entries.DepositsAbandoned: (_OPEN, deposits.judge_deposits_abandoned),

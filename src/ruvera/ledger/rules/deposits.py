@@ -1,7 +1,10 @@
 """The rules of deposits and sets. See also `admissibility`."""
 
+from collections.abc import Sequence
+
 from ruvera.crypto.group import SCALAR_SIZE
 from ruvera.crypto.signing import verify_signature
+from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.deposit_entries import (
     ConflictReason,
     DepositConflict,
@@ -13,16 +16,23 @@ from ruvera.election.deposit_entries import (
     SetConfirmed,
     SetOpened,
     SetReleased,
+    SetRestored,
     compute_abandonment_digest,
+    compute_members_digest,
 )
-from ruvera.election.entries import Rejection, SubtotalCommitted, Verdict
-from ruvera.errors import VerificationError
+from ruvera.election.entries import Rejection, SubtotalCommitted, Verdict, decode_verdict
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.receipt import verify_proven_entry
+from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.deposits import OpenSet, list_checks
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
 from ruvera.protocol.deposit import compute_deposit_digest
 from ruvera.protocol.deposit_shares import decode_void_proof, verify_void_proof
+from ruvera.serialization import Decoder
+
+_decode_proven_entry = Decoder[ProvenEntry](ProvenEntry, "proven entry").decode
 
 
 def judge_deposits_recorded(state: ElectionState, entry: DepositsRecorded) -> Verdict:
@@ -82,13 +92,53 @@ def judge_set_opened(state: ElectionState, entry: SetOpened) -> Verdict:
         return Verdict(Rejection.NO_QUORUM)
     if state.is_voting_paused:
         return Verdict(Rejection.AWAITING_OFFICER)
-    if state.count_set_members(entry.trustees, bool(entry.statements)) is None:
+    if not (members := state.select_set_members(entry.trustees, bool(entry.statements))):
         return Verdict(Rejection.SET_TOO_SMALL)
-    if not entry.statements:
-        return Verdict()
-    if entry != state.create_unlocking_entry(entry.trustees, entry.statements):
-        return Verdict(Rejection.WRONG_PREFIX)
-    return judge_statements(state, entry)
+    if entry.statements:
+        if entry != state.create_unlocking_entry(entry.trustees, entry.statements):
+            return Verdict(Rejection.WRONG_PREFIX)
+        if not (verdict := judge_statements(state, entry)).is_accepted:
+            return verdict
+    summaries = [deposit.summary for deposit in members]
+    return Verdict(members_digest=_hash_members(state, state.recovery_digest, summaries))
+
+
+def judge_set_restored(state: ElectionState, entry: SetRestored) -> Verdict:
+    if rejection := find_restoration_obstacle(state, entry):
+        return Verdict(rejection)
+    opening = _decode_proven_entry(entry.opening)
+    verify_proven_entry(state.manifest, opening)
+    members_digest = _hash_members(state, entry.recovery_digest, entry.deposits)
+    if decode_verdict(opening.verdict).members_digest != members_digest:
+        raise VerificationError("the proven entry did not open a set of these deposits")
+    return Verdict()
+
+
+def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejection | None:
+    """Return why `state` cannot have the set of `entry`. Pending deposits are no obstacle."""
+    deposits, amendments = state.deposits, state.amendments
+    if state.is_total_final or deposits.is_abandoned:
+        return Rejection.WRONG_PHASE
+    for item in entry.deposits:
+        voter = item.voter_index
+        if (
+            not amendments.has_key(voter)
+            or item.granted_key != amendments.get_granted_key(voter)
+            or not state.is_free(voter)
+            or deposits.get_set_id(voter) is not None
+        ):
+            return Rejection.VOTER_NOT_FREE
+    exclusive_count = deposits.count_exclusive(entry.deposits)
+    return Rejection.SET_TOO_SMALL if exclusive_count < MIN_SET_SIZE else None
+
+
+def _hash_members(
+    state: ElectionState, recovery_digest: bytes, deposits: Sequence[DepositSummary]
+) -> bytes:
+    if state.election_key is None:
+        raise InvariantError("the election is open, but has no election key")
+    election_key = state.election_key.encode()
+    return compute_members_digest(state.manifest.digest, election_key, recovery_digest, deposits)
 
 
 def judge_set_confirmed(state: ElectionState, entry: SetConfirmed) -> Verdict:

@@ -1,7 +1,8 @@
 """Copies the ledger's waiting deposits to this server, and erases them all at the result.
 
-Nearly all deposits leave the ledger within a minute. Every server copies the few that stay, so they
-survive while any one disk does, and no server must know who substitutes for a lost holder.
+In light traffic, every server copies each deposit at once. In heavy traffic, nearly all leave the
+ledger within a minute, and it copies those that stay. They then survive while any one disk does,
+and no server must know who substitutes for a lost holder.
 """
 
 from collections import defaultdict
@@ -11,6 +12,9 @@ from itertools import islice
 from math import inf
 
 from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT
+from ruvera.election.deposit_entries import DepositsRecorded, SetRestored
+from ruvera.election.entries import Entry, Verdict
+from ruvera.election.limits import compute_max_deposit_rate
 from ruvera.ledger.pending_deposits import RecordedDeposit
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
@@ -19,10 +23,13 @@ from ruvera.node.deposits.holder import compute_max_batch_size
 from ruvera.node.deposits.messages import DepositCopies, DepositCopyRequest
 from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.token_bucket import TokenBucket
 from ruvera.protocol.deposit import compute_deposit_digest
 from ruvera.runtime import ConditionalTimer, call_periodically
 
 COPY_DELAY_S = ROUND_TIMEOUT_S
+# The share of the highest deposit rate that is copied at once, averaged over COPY_DELAY_S.
+IMMEDIATE_RATE_SHARE = 0.02
 SCAN_INTERVAL_S = 5 * PEER_TIMEOUT_S
 # An operator waits for `is_restored` before replacing another disk.
 RESTORE_SCAN_INTERVAL_S = PEER_TIMEOUT_S / 2
@@ -59,6 +66,9 @@ class DepositCopier:
         self._timer = ConditionalTimer(
             context.runtime, TICK_INTERVAL_S, self._send_requests, lambda: bool(self._searches)
         )
+        immediate_rate = IMMEDIATE_RATE_SHARE * compute_max_deposit_rate(context.manifest)
+        self._bucket = TokenBucket(context.runtime, COPY_DELAY_S, lambda: immediate_rate)
+        context.machine.subscribe(self._handle_entry, DepositsRecorded, SetRestored)
         context.runtime.subscribe(DepositCopyRequest, self._handle_request)
         context.runtime.subscribe(DepositCopies, self._handle_copies)
 
@@ -72,13 +82,32 @@ class DepositCopier:
 
     def fetch_deposits(self, deposits: Iterable[RecordedDeposit]) -> None:
         """Search for `deposits`, which this server lacks, before all others."""
-        searches = {item.digest: _Search(item) for item in deposits}
-        self._searches = searches | self._searches
-        self._timer.start()
+        if searches := {item.digest: _Search(item) for item in deposits}:
+            self._searches = searches | self._searches
+            self._timer.start()
 
     def list_missing_deposits(self) -> list[RecordedDeposit]:
         """Return the deposits that no server has sent when asked."""
-        return [item.deposit for item in self._searches.values() if self._has_asked_all(item)]
+        return [item.deposit for key, item in self._searches.items() if self.is_missing(key)]
+
+    def is_missing(self, digest: bytes) -> bool:
+        """Return whether no server has sent the deposit when asked, and no device since."""
+        search = self._searches.get(digest)
+        is_exhausted = search is not None and self._has_asked_all(search)
+        return is_exhausted and not self._table.has_deposit(digest)
+
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        context = self._context
+        is_new = verdict.is_accepted and context.replica.is_ready
+        if is_new and isinstance(entry, DepositsRecorded | SetRestored):
+            deposits = (context.state.deposits.get_deposit(x.voter_index) for x in entry.deposits)
+            self.fetch_deposits(
+                deposit
+                for deposit in deposits
+                if deposit is not None
+                and (isinstance(entry, SetRestored) or self._bucket.take_token())
+                and not self._table.has_deposit(deposit.digest)
+            )
 
     def _scan_deposits(self) -> None:
         context, now_s = self._context, self._context.runtime.get_monotonic_s()

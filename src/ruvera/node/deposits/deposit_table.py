@@ -1,6 +1,6 @@
 """This server's copies of deposits, by digest. They share the evidence table with clusters."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from ruvera.api.trustee_messages import DEPOSIT_BATCH_BYTES
 from ruvera.protocol.frames import Deposit, PublicDeposit
@@ -28,14 +28,11 @@ class DepositTable:
 
     def read_batch(self, digests: Iterable[bytes]) -> tuple[Deposit, ...]:
         """Return the stored deposits among `digests`, until they reach DEPOSIT_BATCH_BYTES."""
-        deposits, byte_count = [], 0
-        for digest in digests:
-            if data := self._storage.get(Table.EVIDENCE, _DEPOSIT_PREFIX + digest):
-                deposits.append(_decode_deposit(data))
-                byte_count += len(data)
-                if byte_count >= DEPOSIT_BATCH_BYTES:
-                    break
-        return tuple(deposits)
+        return tuple(map(_decode_deposit, self._iterate_batch(_DEPOSIT_PREFIX, digests)))
+
+    def read_public_batch(self, digests: Iterable[bytes]) -> tuple[PublicDeposit, ...]:
+        """Return the public parts among `digests` that trustees have supplied, up to a batch."""
+        return tuple(map(_decode_public, self._iterate_batch(_PUBLIC_PREFIX, digests)))
 
     def read_public(self, digest: bytes) -> PublicDeposit | None:
         """Return the public part of the deposit with `digest`, if it is stored."""
@@ -61,3 +58,11 @@ class DepositTable:
     def erase_all(self) -> None:
         """Delete every deposit. The evidence of the sets keeps their members' public parts."""
         self._storage.write([EraseRange(Table.EVIDENCE, _PREFIX, _PREFIX + b"\xff")])
+
+    def _iterate_batch(self, prefix: bytes, digests: Iterable[bytes]) -> Iterator[bytes]:
+        byte_count = 0
+        for digest in digests:
+            if data := self._storage.get(Table.EVIDENCE, prefix + digest):
+                yield data
+                if (byte_count := byte_count + len(data)) >= DEPOSIT_BATCH_BYTES:
+                    return

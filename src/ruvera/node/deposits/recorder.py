@@ -1,4 +1,4 @@
-"""Takes a gateway's verified deposits to their holders, and then to the ledger."""
+"""Takes a gateway's verified deposits to their holders, and to the ledger, and proves them."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -6,6 +6,7 @@ from functools import partial
 from itertools import islice
 from math import inf
 
+from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.deposit_entries import (
     DepositsRecorded,
     DepositSummary,
@@ -13,6 +14,7 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.election.entries import Entry, Verdict, encode_entry
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.copier import DepositCopier
 from ruvera.node.deposits.holder import BATCH_INTERVAL_S, compute_max_batch_size
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.upload import Holders, Upload
@@ -45,9 +47,10 @@ class _Batch:
 class DepositRecorder:
     """Finishes a deposit even if its device has left."""
 
-    def __init__(self, context: NodeContext, placement: Placement) -> None:
+    def __init__(self, context: NodeContext, placement: Placement, copier: DepositCopier) -> None:
         self._context = context
         self._placement = placement
+        self._copier = copier
         self._listeners: list[Callable[[list[int]], None]] = []
         self._max_batch_size = compute_max_batch_size(context.manifest)
         self._voters: set[int] = set()
@@ -69,6 +72,21 @@ class DepositRecorder:
     def has_voter(self, voter_index: int) -> bool:
         """Return whether a deposit of the voter is in progress."""
         return voter_index in self._voters
+
+    def get_proof_index(self, voter_index: int) -> int | None:
+        """Return the ledger index that proves the voter's deposit, unless no server has its shares.
+
+        Without a proof, a device sends its deposit again, and so restores them.
+        """
+        deposit = self._context.state.deposits.get_deposit(voter_index)
+        if deposit is None or self._copier.is_missing(deposit.digest):
+            return None
+        return deposit.ledger_index
+
+    def prove_deposit(self, voter_index: int) -> ProvenEntry | None:
+        """Return the entry at `get_proof_index`, if any."""
+        index = self.get_proof_index(voter_index)
+        return None if index is None else self._context.replica.prove_entry(index)
 
     def add_deposit(self, deposit: Deposit, summary: DepositSummary) -> None:
         """Record `deposit`, unless the queue is full or has another deposit of its voter."""

@@ -24,9 +24,9 @@ class DepositServices:
         self._context = context
         self.table = table = DepositTable(context.storage)
         verifier = SetVerifier(context)
-        self.recorder = DepositRecorder(context, placement)
         self.holder = DepositHolder(context, table)
         self.copier = DepositCopier(context, table)
+        self.recorder = DepositRecorder(context, placement, self.copier)
         self.set_opener = SetOpener(context, lifecycle.clock, lifecycle.exchange)
         self.set_assembler = SetAssembler(context, placement, table, self.copier, verifier)
         self.set_holder = SetHolder(context, verifier)

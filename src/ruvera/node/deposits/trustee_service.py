@@ -1,10 +1,10 @@
 """What a server answers to trustees, apart from the transport. See docs/http-api.md."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply, TrusteeShare
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.deposit_entries import DepositVoided, TrusteeEntry
+from ruvera.election.deposit_entries import SetRestored, TrusteeSubmission
 from ruvera.election.entries import encode_entry, try_decode_entry
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.ledger.rules import judge_entry
@@ -32,21 +32,23 @@ class TrusteeService:
             for _ in context.manifest.trustees
         ]
 
-    def read_shares(self, trustee_index: int, digests: Iterable[bytes]) -> tuple[TrusteeShare, ...]:
-        """Return the trustee's part of this server's own copies among `digests`, up to a batch."""
-        manifest = self._context.manifest
+    def read_shares(self, trustee_index: int, digests: Sequence[bytes]) -> tuple[TrusteeShare, ...]:
+        """Return the trustee's part of this server's own copies among `digests`, up to a batch.
+
+        A public part that another trustee has supplied has an empty share.
+        """
+        manifest, table = self._context.manifest, self._table
         return tuple(
             TrusteeShare(deposit.public, get_encrypted_share(manifest, deposit, trustee_index))
-            for deposit in self._table.read_batch(digests)
-        )
+            for deposit in table.read_batch(digests)
+        ) or tuple(TrusteeShare(public, b"") for public in table.read_public_batch(digests))
 
     def submit_entry(self, trustee_index: int, payload: bytes) -> SubmissionReply:
         """Submit the trustee's own entry once, if the committed ledger would accept it."""
         context = self._context
         entry = try_decode_entry(payload) if len(payload) <= MAX_PAYLOAD_BYTES else None
-        if (
-            not isinstance(entry, TrusteeEntry | DepositVoided | TrusteeKeyEntry)
-            or entry.trustee != trustee_index
+        if not isinstance(entry, TrusteeSubmission | TrusteeKeyEntry) or (
+            not isinstance(entry, SetRestored) and entry.trustee != trustee_index
         ):
             return SubmissionReply("not_own_entry")
         if not context.replica.is_live:

@@ -13,7 +13,7 @@ from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.protocol.evidence_table import build_evidence_writes
-from ruvera.protocol.sizes import count_clusters_within
+from ruvera.protocol.sizes import compute_max_evidence_bytes, count_clusters_within
 from ruvera.runtime import call_periodically
 
 logger = logging.getLogger(__name__)
@@ -60,6 +60,8 @@ class EvidenceRepair:
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
+        # The largest response of each unanswered fetch. A set can be as large as many clusters.
+        self._requested_bytes = 0
         fitting_count = count_clusters_within(context.manifest, MAX_CONCURRENT_FETCH_BYTES)
         self._max_fetch_count = min(MAX_CONCURRENT_FETCH_COUNT, fitting_count)
         self._fetch_limit = ConcurrencyLimit(self._max_fetch_count)
@@ -101,8 +103,9 @@ class EvidenceRepair:
         for ordinal in self._unscanned[:scan_count]:
             if len(self._fetching_clusters) >= self._fetch_limit.count or get_time_s() >= end_s:
                 return
+            if not self._repair_subtotal(self._context.state.subtotal_indexes[ordinal]):
+                return
             self._unscanned = self._unscanned[1:]
-            self._repair_subtotal(self._context.state.subtotal_indexes[ordinal])
 
     def _start_due_scan(self, now_s: float) -> None:
         self._outage_scan_s = None
@@ -150,9 +153,8 @@ class EvidenceRepair:
             or message.cluster_id in self.missing_clusters
         ):
             return
-        if len(self._fetching_clusters) < self._max_fetch_count:
-            self._repair_subtotal(index)
-        else:
+        is_full = len(self._fetching_clusters) >= self._max_fetch_count
+        if is_full or not self._repair_subtotal(index):
             self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
 
     def _update_lost_servers(self, now_s: float) -> None:
@@ -192,13 +194,14 @@ class EvidenceRepair:
             own_index in self._holders.list_current_holders(entry, replaced_servers)
         )
 
-    def _repair_subtotal(self, index: int) -> None:
+    def _repair_subtotal(self, index: int) -> bool:
+        """Return False if its fetch must wait, since it could exceed MAX_CONCURRENT_FETCH_BYTES."""
         context = self._context
         if (entry := context.read_subtotal_entry(index)) is None:
-            return
+            return True
         if not self._is_holder(index, entry):
             self.missing_clusters.discard(entry.subtotal.cluster_id)
-            return
+            return True
         subtotal = entry.subtotal
         stored = read_evidence(
             context.storage, subtotal.cluster_id, subtotal.draft_digest, entry.completion_digest
@@ -206,13 +209,19 @@ class EvidenceRepair:
         if stored.is_complete:
             self.missing_clusters.discard(subtotal.cluster_id)
         elif subtotal.cluster_id not in self._fetching_clusters:
-            self._fetch_copy(entry)
+            max_bytes = compute_max_evidence_bytes(context.manifest, len(subtotal.voter_indexes))
+            total_bytes = self._requested_bytes + max_bytes
+            if self._requested_bytes and total_bytes > MAX_CONCURRENT_FETCH_BYTES:
+                return False
+            self._fetch_copy(entry, max_bytes)
+        return True
 
-    def _fetch_copy(self, entry: SubtotalCommitted) -> None:
+    def _fetch_copy(self, entry: SubtotalCommitted, max_bytes: int) -> None:
         context, cluster_id = self._context, entry.subtotal.cluster_id
         due_s = context.runtime.get_monotonic_s() + MAX_FETCH_DURATION_S
 
         def store_copy(evidence: bytes | None) -> None:
+            self._requested_bytes -= max_bytes
             if evidence is None:
                 self._fetch_limit.record_download(
                     search.pending_servers.isdisjoint(context.replica.live_servers)
@@ -224,6 +233,7 @@ class EvidenceRepair:
             self._store_copy(cluster_id, parts.draft, parts.completion)
 
         self._fetching_clusters.add(cluster_id)
+        self._requested_bytes += max_bytes
         search = self._fetcher.fetch(entry, store_copy)
 
     def _store_copy(self, cluster_id: bytes, draft: bytes, completion: bytes) -> None:

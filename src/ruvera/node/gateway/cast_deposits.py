@@ -162,7 +162,7 @@ class CastDeposits:
                 self._advance_voters([entry.voter_index])
             case deposit_entries.DepositsChecked() if entry.unusable:
                 self._advance_voters(self._deposits)
-            case deposit_entries.SetOpened():
+            case deposit_entries.SetOpened() | deposit_entries.SetRestored():
                 *_, open_set = self._context.state.deposits.open_sets.values()
                 self._advance_voters(open_set.voter_indexes)
             case (
@@ -196,10 +196,11 @@ class CastDeposits:
     def _advance_deposit(self, deposit: _Deposit) -> None:
         cast, state = deposit.cast, self._context.state
         is_in_progress = self._recorder.has_voter(cast.voter_index)
-        is_lost = not state.has_deposit(cast.voter_index) and (
-            deposit.state is DepositState.PROVEN
-            or (deposit.state is DepositState.SUBMITTED and not is_in_progress)
-        )
+        if deposit.state is DepositState.PROVEN:
+            is_lost = self._recorder.get_proof_index(cast.voter_index) is None
+        else:
+            is_finished = deposit.state is DepositState.SUBMITTED and not is_in_progress
+            is_lost = is_finished and not state.has_deposit(cast.voter_index)
         if deposit.state is DepositState.PROVEN and state.closed_index is not None:
             self._refuse_cast(cast, RefusalReason.CLOSED)
         elif is_lost:
@@ -209,10 +210,10 @@ class CastDeposits:
             self._on_change(cast)
 
     def _send_proof(self, deposit: _Deposit) -> None:
-        recorded = self._context.state.deposits.get_deposit(deposit.cast.voter_index)
-        if recorded is not None and deposit.state is not DepositState.PROVEN:
+        if deposit.state is not DepositState.PROVEN and (
+            proven := self._recorder.prove_deposit(deposit.cast.voter_index)
+        ):
             self._set_state(deposit, DepositState.PROVEN, deposit.is_exclusive)
-            proven = self._context.replica.prove_entry(recorded.ledger_index)
             deposit.cast.session.send_frame(encode(frames.Deposited(proven)))
 
     def _queue_request(self, deposit: _Deposit) -> None:

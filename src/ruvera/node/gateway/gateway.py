@@ -60,7 +60,7 @@ class Gateway:
         self._clock = clock
         self._availability = Availability(context)
         self._outbox = DissolveOutbox(context)
-        self._idle = IdleSessions(context, clock)
+        self._idle = IdleSessions(context, clock, recorder)
         self._queue = AdmissionQueue()
         self.deposits = CastDeposits(
             context, recorder, clock, lambda: self.is_overloaded, self._advance_cast

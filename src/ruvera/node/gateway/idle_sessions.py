@@ -8,6 +8,7 @@ from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.electorate import KeyProof
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.gateway.admission import get_final_index
 from ruvera.node.gateway.heartbeats import IDLE_INTERVAL_S, compute_next_frame_ms
 from ruvera.node.gateway.receipts import build_receipt, needs_receipt_barrier
@@ -35,10 +36,13 @@ class _Schedule(NamedTuple):
 class IdleSessions:
     """The Open of each session that has sent no Hello yet, oldest first."""
 
-    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+    def __init__(
+        self, context: NodeContext, clock: ElectionClock, recorder: DepositRecorder
+    ) -> None:
         self.open_frames: dict[Session, frames.Open] = {}
         self._context = context
         self._clock = clock
+        self._recorder = recorder
         self._outdated_sessions: dict[Session, frames.Open] = {}
         self._schedule: _Schedule | None = None
         # The key includes the checkpoint, so that a malicious leader's forged one is not kept.
@@ -95,7 +99,6 @@ class IdleSessions:
             receipt = build_receipt(context, voter_index)
         grace_index = get_final_index(context.state, voter_index) or schedule.grace_index
         is_closed = context.state.closed_index is not None
-        deposit = None if is_closed else context.state.deposits.get_deposit(voter_index)
         opening_index = None if frame.has_election_key else schedule.opening_index
         welcome = frames.Welcome(
             next_frame_ms=compute_next_frame_ms(IDLE_INTERVAL_S),
@@ -109,6 +112,6 @@ class IdleSessions:
             grace_entry=self._get_proven_entry(grace_index, context.replica.checkpoint),
             receipt=receipt,
             busy_next_frame_ms=session.announce_load(),
-            deposit_entry=context.replica.prove_entry(deposit.ledger_index) if deposit else None,
+            deposit_entry=None if is_closed else self._recorder.prove_deposit(voter_index),
         )
         session.send_frame(encode(welcome))

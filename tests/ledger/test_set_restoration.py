@@ -1,0 +1,122 @@
+"""The rules that keep a recovery, or one unusable deposit, from costing a whole set."""
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.amendments import AmendmentKind
+from ruvera.election.deposit_proof import verify_deposit_proof
+from ruvera.election.entries import Rejection
+from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
+from ruvera.serialization import encode
+from tests.support.deposit_ledgers import (
+    DepositLedgerBuilder,
+    create_restoration,
+    open_deposit_ledger,
+)
+
+
+@pytest.fixture
+def dropped():
+    """A ledger whose last entry opens a set of the voters 0 to 9."""
+    ledger = open_deposit_ledger()
+    ledger.record_deposits(range(5))
+    ledger.kept_size = len(ledger.log)
+    ledger.record_deposits(range(5, 10))
+    ledger.check_deposits()
+    assert ledger.open_set(has_statements=True)
+    return ledger
+
+
+@pytest.fixture
+def ledger(dropped):
+    """The branch after a recovery, with the deposits of the voters 0 to 4."""
+    ledger = DepositLedgerBuilder(dropped.election, dropped.log[: dropped.kept_size])
+    assert ledger.append_recovery(range(ledger.manifest.quorum)).is_accepted
+    ledger.resume_voting()
+    ledger.rng.seed("another branch")
+    return ledger
+
+
+def test_restored_set_has_its_first_id_and_replaces_newer_deposits(dropped, ledger):
+    (first_set,) = dropped.state.deposits.open_sets.values()
+    ledger.record_deposits([9, 10])
+    assert ledger.append_entry(create_restoration(dropped)).is_accepted
+    deposits = ledger.state.deposits
+    restored_set = deposits.open_sets[first_set.set_id]
+    assert [x.summary for x in restored_set.members] == [x.summary for x in first_set.members]
+    assert [item.voter_index for item in deposits.pending.iterate_deposits()] == [10]
+    assert ledger.append_entry(create_restoration(dropped)).rejection == Rejection.VOTER_NOT_FREE
+    assert ledger.commit_set(restored_set).is_accepted
+    assert ledger.append_entry(create_restoration(dropped)).rejection == Rejection.VOTER_NOT_FREE
+    assert ledger.state.deposits.list_uncounted() == [(10, "waiting")]
+
+
+def test_opening_and_restoration_have_lines_in_the_record(dropped, ledger):
+    ledger.append_entry(create_restoration(dropped))
+    for pair in (dropped.log[-1], ledger.log[-1]):
+        assert restore_ledger_entry(build_ledger_line(0, *pair)) == pair
+
+
+def test_only_an_entry_that_names_a_restored_deposit_proves_it(dropped, ledger):
+    ledger.record_deposits([9])
+    ledger.append_entry(create_restoration(dropped))
+    assert ledger.state.deposits.get_deposit(9).ledger_index is None
+    ledger.record_deposits([9])
+    for voter in (0, 9):
+        proven = ledger.prove_entry(ledger.state.deposits.get_deposit(voter).ledger_index)
+        digest = dropped.state.deposits.get_deposit(voter).digest
+        assert verify_deposit_proof(ledger.manifest, proven, voter).digest == digest
+
+
+def test_restoration_needs_the_proof_of_exactly_its_deposits(dropped, ledger):
+    entry = create_restoration(dropped)
+    first, *others = entry.deposits
+    opening = dropped.prove_entry(len(dropped.log) - 1)
+    assert encode(opening) == entry.opening
+    checkpoint = replace(opening.checkpoint, signatures=b"")
+    for forged in (
+        replace(entry, deposits=(replace(first, voter_index=20), *others)),
+        replace(entry, deposits=(replace(first, digest=bytes(32)), *others)),
+        replace(entry, deposits=(*others, first)),
+        replace(entry, recovery_digest=ledger.state.recovery_digest),
+        replace(entry, opening=encode(dropped.prove_entry(opening.index - 1))),
+        replace(entry, opening=encode(replace(opening, checkpoint=checkpoint))),
+    ):
+        assert ledger.append_entry(forged).rejection == Rejection.VERIFICATION_FAILED
+
+
+def expose_voter(ledger):
+    ledger.open_cluster(range(9, 19), bytes(32))
+    assert ledger.abort_cluster(bytes(32)).is_accepted
+
+
+@pytest.mark.parametrize(
+    ("change_ledger", "rejection"),
+    [
+        (lambda ledger: ledger.count_ballots(range(9, 19)), Rejection.VOTER_NOT_FREE),
+        (lambda ledger: ledger.open_cluster(range(9, 19), bytes(32)), Rejection.VOTER_NOT_FREE),
+        (
+            lambda ledger: ledger.append_amendment(AmendmentKind.REVOKE, voter_index=9),
+            Rejection.VOTER_NOT_FREE,
+        ),
+        (expose_voter, Rejection.SET_TOO_SMALL),
+        (lambda ledger: ledger.end_grace(), Rejection.WRONG_PHASE),
+    ],
+    ids=["counted", "reserved", "revoked", "exposed", "final_total"],
+)
+def test_set_is_not_restored_after_a_change(dropped, ledger, change_ledger, rejection):
+    change_ledger(ledger)
+    assert ledger.append_entry(create_restoration(dropped)).rejection == rejection
+
+
+def test_abandonment_first_drops_only_the_deposit_that_blocks_the_last_set():
+    ledger = open_deposit_ledger()
+    ledger.record_deposits(range(12))
+    ledger.append_entry(ledger.create_checks(0, unusable=[3]))
+    ledger.check_deposits()
+    ledger.end_grace()
+    assert ledger.open_set() is None
+    assert ledger.append_entry(ledger.create_abandonment(has_officer=True)).is_accepted
+    assert ledger.commit_set(ledger.open_set()).is_accepted
+    assert ledger.state.deposits.list_uncounted() == [(3, "abandoned")]
+    assert ledger.state.is_total_final

@@ -1,0 +1,129 @@
+"""A recovery drops a confirmed set while the trustees are stopped. They restore it later."""
+
+import pytest
+
+from ruvera.consensus.startup.recovery import record_recovery_consent
+from ruvera.election.amendments import AmendmentKind
+from ruvera.election.deposit_entries import SetConfirmed, SetRestored
+from ruvera.election.entries import SubtotalCommitted, encode_entry
+from ruvera.ledger.deposits import UncountedReason
+from tests.simulation.observers import list_entries
+from tests.support.amendments import sign_next_amendment
+from tests.support.ledgers import create_resumption
+
+YES, NO = 0, 1
+
+
+@pytest.fixture
+def election(standing_election):
+    return standing_election
+
+
+def add_depositors(election, count):
+    devices = election.add_leaving_devices(count, spread_s=1, rtt_ms=70.0, choice=YES)
+    election.wait_for_devices(devices)
+    return devices
+
+
+def create_snapshots(election):
+    return [host.disk.create_snapshot() for host in election.world.hosts]
+
+
+def recover_from_snapshots(election, snapshots):
+    """Stop everything, and recover the servers without the trustees."""
+    for trustee in election.trustees:
+        trustee.crash()
+    # The monitor starts again, and then checks the recovered branch alone.
+    election.world.message_filters.remove(election.ledger._check_message)
+    election.ledger.__init__(election.world, election.manifest)
+    for host in election.world.hosts:
+        election.crash_server(host.index)
+        host.restore_disk(snapshots[host.index])
+        record_recovery_consent(host.disk, election.manifest, True)
+    for host in election.world.hosts:
+        host.start()
+    nodes = election.list_honest_nodes()
+    election.wait_until(
+        lambda: all(node.context.state.recoveries for node in nodes), 90, "recovery"
+    )
+    state = election.get_state()
+    assert not state.deposits.open_sets and not state.ballot_count
+    if state.is_voting_paused:
+        nodes[0].context.replica.submit(encode_entry(create_resumption(state)))
+        election.wait_until(lambda: not election.get_state().is_voting_paused, 10, "resumption")
+
+
+def wait_for_counts(election, trustees):
+    for trustee in trustees:
+        trustee.start()
+    election.world.run_for(30)
+    if election.get_state().grace_ended_index is None:
+        election.schedule_close()
+    election.wait_until(lambda: election.get_state().counts, 150, "result")
+    return election.get_state().counts
+
+
+@pytest.mark.parametrize("confirmer_count", [1, 2])
+def test_set_that_some_trustees_confirmed_after_the_grace_is_counted(election, confirmer_count):
+    election.schedule_close(30)
+    add_depositors(election, 12)
+    election.world.run_for(3)
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_until(lambda: election.get_state().grace_started_index, 60, "grace")
+    for node in election.list_honest_nodes():
+        node.deposits.set_opener._submit_if_due = lambda *_: None
+    election.wait_until(lambda: election.get_state().grace_ended_index, 90, "end of the grace")
+    election.world.run_for(1)
+    snapshots = create_snapshots(election)
+    for node in election.list_honest_nodes():
+        del node.deposits.set_opener._submit_if_due
+    for trustee in election.trustees[:confirmer_count]:
+        trustee.start()
+    election.wait_until(
+        lambda: len(list_entries(election, SetConfirmed)) >= confirmer_count, 30, "confirmations"
+    )
+    recover_from_snapshots(election, snapshots)
+    # The last trustee is lost, so the set needs those who remember it.
+    assert wait_for_counts(election, election.trustees[:3]) == (12, 0)
+
+
+@pytest.mark.parametrize("repeating_count", [0, 8])
+def test_counted_set_returns_although_its_deposits_were_dropped(election, repeating_count):
+    election.trustees[3].crash()
+    add_depositors(election, 4)
+    snapshots = create_snapshots(election)
+    devices = add_depositors(election, 8)
+    election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
+    recover_from_snapshots(election, snapshots)
+    election.wait_for_devices(
+        [
+            election.add_leaving_devices(1, voter_index=device.row.voter_index, choice=NO)[0]
+            for device in devices[:repeating_count]
+        ]
+    )
+    assert election.get_state().deposits.waiting_count == 4 + repeating_count
+    # Trustee 3 has seen none of it, and gets the dropped public parts through the servers.
+    assert wait_for_counts(election, election.trustees[1:]) == (12, 0)
+    assert not election.get_state().deposits.list_uncounted()
+
+
+def test_limit_set_cannot_return_once_a_member_has_another_code(election):
+    snapshots = create_snapshots(election)
+    devices = add_depositors(election, 12)
+    election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
+    recover_from_snapshots(election, snapshots)
+    amendment = sign_next_amendment(
+        election.get_state().amendments, AmendmentKind.REVOKE, voter_index=0
+    )
+    election.list_honest_nodes()[0].context.replica.submit(encode_entry(amendment))
+    election.wait_for_devices(
+        [
+            election.add_leaving_devices(1, voter_index=device.row.voter_index)[0]
+            for device in devices[1:]
+        ]
+    )
+    assert wait_for_counts(election, election.trustees) == (0, 0)
+    assert not list_entries(election, SetRestored)
+    reasons = {item.reason for item in election.get_state().deposits.list_uncounted()}
+    assert reasons == {UncountedReason.WAITING}

@@ -1,0 +1,75 @@
+"""A deposit outlasts its holders' disks, and is not proven while no server has it."""
+
+import pytest
+
+from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.node.deposits.copier import COPY_DELAY_S
+from ruvera.protocol import frames
+from tests.simulation.gateways import RawDevice, create_open
+from tests.simulation.observers import list_entries
+from tests.simulation.standing_election import compute_promised_stay_s, finish_standing_election
+
+
+@pytest.fixture
+def election(standing_election):
+    for trustee in standing_election.trustees:
+        trustee.crash()
+    return standing_election
+
+
+def add_depositors(election, count, **columns):
+    devices = election.add_leaving_devices(count, spread_s=1, rtt_ms=70.0, **columns)
+    election.wait_until(lambda: all(device.deposit_s for device in devices), 10, "deposits")
+    return devices
+
+
+def assert_all_counted(election):
+    for trustee in election.trustees:
+        trustee.start()
+    assert not finish_standing_election(election)
+    assert election.list_set_voters() == list(range(10))
+
+
+def fetch_welcome(election, voter_index):
+    device = RawDevice(election, 1, create_open(election, voter_index))
+    election.world.run_for(1)
+    return next(frame for frame in device.received if isinstance(frame, frames.Welcome))
+
+
+@pytest.mark.parametrize("server_count", [12])
+def test_every_server_copies_a_deposit_at_once_in_light_traffic(election):
+    add_depositors(election, 10)
+    election.world.run_for(1)
+    assert all(len(entry.holders) < 12 for entry in list_entries(election, DepositsRecorded))
+    for node in election.list_honest_nodes():
+        assert all(map(node.deposits.table.has_deposit, election.deposits.deposits))
+
+
+def test_deposit_that_no_server_has_is_not_proven_until_its_device_sends_it_again(election):
+    devices = add_depositors(election, 10, return_after_s=COPY_DELAY_S + 40)
+    assert fetch_welcome(election, 0).deposit_entry is not None
+    for node in election.list_honest_nodes():
+        node.deposits.table.erase_all()
+    election.world.run_for(COPY_DELAY_S + 20)
+    assert fetch_welcome(election, 0).deposit_entry is None
+    election.world.run_for(30)
+    assert all(device.return_s for device in devices)
+    assert fetch_welcome(election, 0).deposit_entry is not None
+    assert_all_counted(election)
+
+
+@pytest.mark.parametrize("server_count", [8])
+def test_limit_loss_of_the_leaders_region_delays_proofs_but_costs_no_deposit(election):
+    """The failure falls between the requests and the commits of some of these deposits."""
+    world = election.world
+    election.schedule_close(600)
+    add_depositors(election, 12)  # With a full reserve, each later request comes after 2 s.
+    devices = election.add_leaving_devices(
+        9, spread_s=1, reading_s=2.0, rtt_ms=70.0, leave_after_s=compute_promised_stay_s(70)
+    )
+    world.run_for(4.6)
+    region = world.hosts[election.find_leader()].region
+    for host in [host for host in world.hosts if host.region == region]:
+        election.crash_server(host.index, is_power_loss=True)
+    world.run_for(10)
+    assert all(election.get_state().has_deposit(device.row.voter_index) for device in devices)

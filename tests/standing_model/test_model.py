@@ -1,0 +1,14 @@
+"""A short run of the safety model. `python -m tests.standing_model.run` is the full one."""
+
+import pytest
+
+from tests.standing_model.run import find_failure
+
+
+def test_design_satisfies_the_invariants():
+    assert find_failure("", 150) is None
+
+
+@pytest.mark.parametrize("mutant", ["no_restoration", "restore_unproven_set", "no_certificate"])
+def test_mutant_violates_an_invariant(mutant):
+    assert find_failure(mutant, 300) is not None
