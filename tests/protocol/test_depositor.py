@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import verify_deposit
+from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.protocol.device import RECENT_RECEIPT_S
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
@@ -24,7 +25,7 @@ EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
 
 @pytest.fixture
 def ledger():
-    return create_open_ledger(7, 12, fault_limit=1, trustee_count=4)
+    return create_open_ledger(7, SMALL_ROLL_SIZE + 1, fault_limit=1, trustee_count=4)
 
 
 @pytest.fixture
@@ -54,6 +55,12 @@ def deposit_and_prove(voter, request=EXCLUSIVE):
 
 def get_deposit_kind(voter):
     return frames.decode_device_frame(voter.load_device().build_hello(0)).deposit_kind
+
+
+@pytest.mark.parametrize(("roll_size", "is_exclusive"), [(21, True), (22, False)])
+def test_member_of_a_small_roll_ignores_a_request_for_a_fallback(roll_size, is_exclusive):
+    (voter,) = start_voters(create_open_ledger(7, roll_size, fault_limit=1, trustee_count=4), [0])
+    assert voter.deliver_frame(FALLBACK).public.is_exclusive == is_exclusive
 
 
 def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, voter):

@@ -12,6 +12,7 @@ from ruvera.crypto.channel import EXCHANGE_KEY_SIZE
 from ruvera.crypto.group import Point, decode_scalars
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.deposit_proof import ProvenDeposit
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest, create_deposit, split_deposit
@@ -20,6 +21,10 @@ from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
+
+# Ten exclusive deposits precede any roster, and a roster needs twelve other members. With such a
+# roll, a fallback gains nothing, and a gateway's request for one could only leave a set short.
+SMALL_ROLL_SIZE = 2 * MIN_SET_SIZE + 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +77,7 @@ class Depositor:
         """Make the cast's deposit from the undealt `attempt`, under a new polynomial."""
         manifest, state, join = self._manifest, self._state, attempt.join
         is_exclusive = (
-            is_exclusive_requested or state.is_exclusive
+            is_exclusive_requested or state.is_exclusive or manifest.roll_size <= SMALL_ROLL_SIZE
         ) and not join.header.exposure_count
         remainder = decode_scalars(
             self._cipher.decrypt(attempt.encrypted_secrets)[EXCHANGE_KEY_SIZE:],

@@ -33,6 +33,9 @@ export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | n
   return state.is_exclusive ? "exclusive" : state.deposit && "fallback";
 }
 
+/** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
+export const SMALL_ROLL_SIZE = 21;
+
 /** Returns whether `digest` is that of this cast's deposit. */
 export function isOwnDeposit(
   { deposit, manifest_digest }: DeviceState,

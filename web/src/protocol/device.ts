@@ -28,6 +28,7 @@ import {
   getDepositKind,
   isDepositDenial,
   isOwnDeposit,
+  SMALL_ROLL_SIZE,
 } from "./depositor.ts";
 import {
   type Attempt,
@@ -557,7 +558,8 @@ export class Device {
       const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
       if (!undealt) return {};
       const isExclusive =
-        (isExclusiveRequested || state.is_exclusive) && undealt.join.header.exposureCount === 0;
+        (isExclusiveRequested || state.is_exclusive || this.manifest.rollSize <= SMALL_ROLL_SIZE) &&
+        undealt.join.header.exposureCount === 0;
       const secrets = await decryptSecrets(this.credential, undealt.encryptedSecrets);
       const prepared = this.#preparedDeposit ?? new PreparedDeposit(election);
       this.#preparedDeposit = null;

@@ -25,7 +25,6 @@ import { decodeMessage } from "../../src/serialization.ts";
 import { depositElection, getDeviceVector, vectors } from "../support/vectors.ts";
 
 const { manifest, election, credential } = depositElection;
-const EXCLUSIVE_REQUEST = getDeviceVector("exclusive request").frame;
 
 /** Verifies `deposit` as the servers and each trustee do, and returns the encoded shares. */
 async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[]> {
@@ -69,8 +68,8 @@ async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[
   );
 }
 
-async function requestDeposit(device: Device) {
-  const { state, frame } = await device.handleFrame(EXCLUSIVE_REQUEST);
+async function requestDeposit(device: Device, isExclusive = true) {
+  const { state, frame } = await device.handleFrame(encode(["deposit_request", isExclusive]));
   if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
   return { state, deposit: frame };
 }
@@ -145,6 +144,21 @@ test("a seated page makes a valid fallback from a new join", async () => {
   expect([deposit.public.isExclusive, is_exclusive]).toEqual([false, false]);
   expect(deposit.public.join.ballot.sealedPad).not.toEqual(attempt?.join.ballot.sealedPad);
 });
+
+test.each([
+  [21, true],
+  [22, false],
+])(
+  "with %i members, a request for a fallback yields isExclusive %s",
+  async (rollSize, expected) => {
+    vi.spyOn(Date, "now").mockReturnValue(1000 * manifest.opensAtS);
+    const device = new Device({ ...manifest, rollSize }, credential, election);
+    device.load(null);
+    await device.cast([[2]]);
+    const { deposit } = await requestDeposit(device, false);
+    expect(deposit.public.isExclusive).toBe(expected);
+  },
+);
 
 test("a cleared page keeps no deposit, and still never deals", async () => {
   const { state } = await requestDeposit(await startCast());
