@@ -23,14 +23,20 @@ from ruvera.serialization import encode
 from tests.support.amendments import append_amendment
 from tests.support.codes_files import write_codes_file
 from tests.support.deposit_ballots import create_set_evidence, create_test_deposit
-from tests.support.deposit_ledgers import open_deposit_ledger
+from tests.support.deposit_ledgers import (
+    DepositLedgerBuilder,
+    create_restoration,
+    open_deposit_ledger,
+)
 from tests.support.elections import create_test_election
 from tests.support.records import RecordWriter
 
 REISSUED_KEY = SigningKey(Random(0).randbytes(32))
 
 
-def write_set_record(path, *, uses_old_code=False, change_subtotal=lambda _ledger, item: item):
+def write_set_record(
+    path, *, uses_old_code=False, is_restored=False, change_subtotal=lambda _ledger, item: item
+):
     """Count voters 0 to 10 in a set, and leave the deposits of voters 20 and 21 uncounted.
 
     Voter 0 has a reissued code, and voter 10 a fallback deposit. The attesters verify nothing.
@@ -54,9 +60,15 @@ def write_set_record(path, *, uses_old_code=False, change_subtotal=lambda _ledge
         )
         for voter, deposit in enumerate(deposits)
     ]
+    kept_log = list(ledger.log)
     ledger.append_entry(ledger.attest_deposits(summaries))
     ledger.check_deposits()
     open_set = ledger.open_set(has_statements=True)
+    if is_restored:
+        restoration, ledger = create_restoration(ledger), DepositLedgerBuilder(election, kept_log)
+        ledger.append_recovery(range(ledger.manifest.quorum))
+        assert ledger.append_entry(restoration).is_accepted
+        ledger.resume_voting()
     assert len(ledger.record_deposits([3, 20, 21]).conflicts) == 1
     electorate = None if uses_old_code else Electorate(election.roll, ledger.state.amendments)
     subtotal, evidence = create_set_evidence(election, key, deposits, electorate=electorate)
@@ -99,6 +111,11 @@ def test_helpdesk_and_receipt_name_an_uncounted_deposit_of_the_record(tmp_path):
             output = CliRunner().invoke(main, [*arguments, *options]).output
             assert denial in output and "Vote again" not in output
             assert ("was deposited, but is not counted" in output) == is_depositor
+
+
+def test_record_with_a_restored_set_verifies(tmp_path):
+    write_set_record(tmp_path, is_restored=True)
+    assert verify_record(tmp_path).certificate.result.counts == (6, 5)
 
 
 def test_set_with_a_withdrawn_code_is_rejected(tmp_path):

@@ -5,9 +5,10 @@ import pytest
 from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.node.deposits.copier import COPY_DELAY_S
 from ruvera.protocol import frames
+from tests.simulation.final_checks import finish_election
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.observers import list_entries
-from tests.simulation.standing_election import compute_promised_stay_s, finish_standing_election
+from tests.simulation.uncounted_voters import compute_promised_stay_s
 
 
 @pytest.fixture
@@ -26,7 +27,7 @@ def add_depositors(election, count, **columns):
 def assert_all_counted(election):
     for trustee in election.trustees:
         trustee.start()
-    assert not finish_standing_election(election)
+    assert not finish_election(election)
     assert election.list_set_voters() == list(range(10))
 
 
