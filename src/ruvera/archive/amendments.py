@@ -27,6 +27,10 @@ class StoredAmendment(Record, frozen=True, tag="amended"):
     closes_at_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_CLOSES_AT_S)]
     signature: Signature
 
+    def __post_init__(self) -> None:
+        if self.kind is AmendmentKind.POSTAL:
+            raise ValueError("no earlier release has the kind 'postal'")
+
     def convert(self) -> Amended:
         """Return the same change in today's type, under which its signature is not valid."""
         return Amended(

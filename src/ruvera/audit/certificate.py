@@ -21,6 +21,7 @@ _AMENDMENT_LABELS = {
     AmendmentKind.REISSUE: "code reissued",
     AmendmentKind.ADD: "member added",
     AmendmentKind.REMOVE: "member removed",
+    AmendmentKind.POSTAL: "postal voters marked",
 }
 
 

@@ -6,7 +6,8 @@ from ruvera.election.entries import Entry, Recovered, Rejoined, TermStarted, try
 from ruvera.errors import VerificationError
 from ruvera.serialization import encode
 
-MAX_PAYLOAD_BYTES = 256 * 1024
+# Nine encrypted paper ballots of the largest layout have 263 KiB.
+MAX_PAYLOAD_BYTES = 272 * 1024
 # A leader ends a batch with the first payload that reaches this size.
 MAX_BATCH_BYTES = 256 * 1024
 MAX_BATCH_ENTRIES = 8192

@@ -1,8 +1,10 @@
 """The officer's signed changes to the closing time and the electorate, and their ledger rule."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from copy import copy
 from enum import StrEnum
+from itertools import pairwise
 from typing import Annotated, Protocol
 
 import msgspec
@@ -16,18 +18,24 @@ from ruvera.serialization import Bytes32, Index, Record, Signature, encode
 # 3000-01-01, which every date library can format.
 MAX_CLOSES_AT_S = 32_503_680_000
 NONCE_SIZE = MEMBER_TAG_SIZE = 16
+# The JSON of one PostalMarked then fits the 16 KiB of an HTTP request.
+MAX_MARKS_PER_AMENDMENT = 1500
 
 _Nonce = Annotated[bytes, msgspec.Meta(max_length=NONCE_SIZE)]
 
 
 class AmendmentKind(StrEnum):
-    """REVOKE leaves a member without a key. REMOVE also ends the membership."""
+    """REVOKE leaves a member without a key. REMOVE also ends the membership.
+
+    POSTAL, the kind of a PostalMarked, leaves members without a key, and lets them vote on paper.
+    """
 
     EXTEND = "extend"
     REVOKE = "revoke"
     REISSUE = "reissue"
     ADD = "add"
     REMOVE = "remove"
+    POSTAL = "postal"
 
 
 class AmendmentRejection(StrEnum):
@@ -66,6 +74,29 @@ class Amended(Record, frozen=True, tag="amended"):
     previous_nonce: _Nonce
     signature: Signature
 
+    def list_voters(self) -> Sequence[int]:
+        """Return the voters whom this amendment changes."""
+        return () if self.kind is AmendmentKind.EXTEND else (self.voter_index,)
+
+
+class PostalMarked(Amended, frozen=True, tag="postal_marked"):
+    """An amendment that marks the ascending `voter_indexes`, and is in no member's chain.
+
+    It uses only `nonce` besides. A member's next amendment clears the mark.
+    """
+
+    voter_indexes: Annotated[
+        tuple[Index, ...], msgspec.Meta(min_length=1, max_length=MAX_MARKS_PER_AMENDMENT)
+    ]
+
+    def list_voters(self) -> Sequence[int]:
+        """Override Amended."""
+        return self.voter_indexes
+
+
+# The type to decode, since a decoder accepts no subclass by itself.
+AnyAmendment = Amended | PostalMarked
+
 
 class VotingResumed(Record, frozen=True, tag="voting_resumed"):
     """The officer's statement that, after one recovery, `amendment_count` amendments are all."""
@@ -103,6 +134,7 @@ def compute_amendment_digest(manifest_digest: bytes, amendment: Amended) -> byte
         amendment.member_tag,
         amendment.nonce,
         amendment.previous_nonce,
+        *([encode(amendment.voter_indexes)] if isinstance(amendment, PostalMarked) else []),
     )
 
 
@@ -124,6 +156,14 @@ def sign_amendment(
     return resign_amendment(manifest, officer_key, sequence, Amended(0, kind, *fields, b""))
 
 
+def sign_postal_marks(
+    manifest: Manifest, officer_key: SigningKey, sequence: int, voters: Iterable[int], nonce: bytes
+) -> Amended:
+    """Return the PostalMarked of the distinct `voters`, signed by `officer_key`."""
+    marks = PostalMarked(0, AmendmentKind.POSTAL, 0, b"", 0, b"", nonce, b"", b"", (*sorted(voters),))
+    return resign_amendment(manifest, officer_key, sequence, marks)
+
+
 def resign_amendment(
     manifest: Manifest, officer_key: SigningKey, sequence: int, amendment: Amended
 ) -> Amended:
@@ -140,7 +180,14 @@ def verify_amendment(manifest: Manifest, amendment: Amended) -> None:
     kind = amendment.kind
     key_size = PUBLIC_KEY_SIZE if kind in (AmendmentKind.REISSUE, AmendmentKind.ADD) else 0
     sizes = (len(amendment.member_tag), len(amendment.nonce))
-    if kind is AmendmentKind.EXTEND:
+    if isinstance(amendment, PostalMarked) or kind is AmendmentKind.POSTAL:
+        is_well_formed = (
+            isinstance(amendment, PostalMarked)
+            and (kind, sizes) == (AmendmentKind.POSTAL, (0, NONCE_SIZE))
+            and not any((amendment.voter_index, amendment.closes_at_s, amendment.previous_nonce))
+            and all(first < second for first, second in pairwise(amendment.voter_indexes))
+        )
+    elif kind is AmendmentKind.EXTEND:
         is_well_formed = not any((amendment.voter_index, amendment.previous_nonce, *sizes))
     else:
         is_well_formed = sizes == (MEMBER_TAG_SIZE, NONCE_SIZE) and not amendment.closes_at_s
@@ -167,7 +214,8 @@ class AmendmentLog:
     """The accepted amendments in order, and their effect.
 
     Voter indexes are less than `index_count`. `member_count` excludes the removed members, and
-    `keyless_voters` are those and the ones with a revoked code. `digest` identifies `entries`.
+    `keyless_voters` are those, the ones with a revoked code and the `postal_voters`. `digest`
+    identifies `entries`. `counts` has the number of marks under POSTAL, once there is one.
     """
 
     def __init__(self, manifest: Manifest, amendments: Iterable[Amended] = ()) -> None:
@@ -175,16 +223,22 @@ class AmendmentLog:
         self.entries: list[Amended] = []
         self.digest = manifest.digest
         self.keyless_voters: set[int] = set()
+        self.postal_voters: set[int] = set()
         self.latest_extension: Amended | None = None
         self.index_count = self.member_count = manifest.roll_size
-        self.counts: Counter[AmendmentKind] = Counter(dict.fromkeys(AmendmentKind, 0))
+        self.counts: Counter[AmendmentKind] = Counter(
+            {kind: 0 for kind in AmendmentKind if kind is not AmendmentKind.POSTAL}
+        )
         self._histories: dict[int, tuple[Amended, ...]] = {}
         self._latest_by_tag: dict[bytes, Amended] = {}
         for amendment in amendments:
             self.append(amendment)
 
     def __copy__(self) -> "AmendmentLog":
-        return AmendmentLog(self.manifest, self.entries)
+        result = object.__new__(AmendmentLog)
+        for name, value in vars(self).items():
+            setattr(result, name, copy(value) if isinstance(value, list | set | dict) else value)
+        return result
 
     @property
     def closes_at_s(self) -> float:
@@ -229,6 +283,9 @@ class AmendmentLog:
         if kind is AmendmentKind.EXTEND:
             is_later = amendment.closes_at_s > self.closes_at_s
             return None if is_later else AmendmentRejection.NOT_LATER
+        if kind is AmendmentKind.POSTAL:
+            are_members = all(map(self.is_member, amendment.list_voters()))
+            return None if are_members else AmendmentRejection.NOT_A_MEMBER
         latest = self.get_latest(amendment.member_tag)
         if amendment.previous_nonce != (latest.nonce if latest else b""):
             return AmendmentRejection.WRONG_PREDECESSOR
@@ -240,7 +297,8 @@ class AmendmentLog:
         if not self.is_member(voter_index):
             return AmendmentRejection.NOT_A_MEMBER
         # A voter index has one member tag, and a member tag has one voter index at a time.
-        if self.get_history(voter_index)[-1:] != ((latest,) if latest else ()):
+        chain = [item for item in self.get_history(voter_index) if item.member_tag]
+        if chain[-1:] != ([latest] if latest else []):
             return AmendmentRejection.WRONG_PREDECESSOR
         if kind is AmendmentKind.REVOKE and not self.has_key(voter_index):
             return AmendmentRejection.ALREADY_REVOKED
@@ -250,6 +308,9 @@ class AmendmentLog:
         """Apply the accepted `amendment`."""
         self.entries.append(amendment)
         self.digest = hash_fields("amendments", self.digest, encode(amendment))
+        if isinstance(amendment, PostalMarked):
+            self._mark_voters(amendment)
+            return
         self.counts[amendment.kind] += 1
         if amendment.kind is AmendmentKind.EXTEND:
             self.latest_extension = amendment
@@ -257,6 +318,7 @@ class AmendmentLog:
         voter_index = amendment.voter_index
         self._histories[voter_index] = (*self.get_history(voter_index), amendment)
         self._latest_by_tag[amendment.member_tag] = amendment
+        self.postal_voters.discard(voter_index)
         if amendment.public_key:
             self.keyless_voters.discard(voter_index)
         else:
@@ -266,6 +328,14 @@ class AmendmentLog:
             self.member_count += 1
         elif amendment.kind is AmendmentKind.REMOVE:
             self.member_count -= 1
+
+    def _mark_voters(self, marks: PostalMarked) -> None:
+        voters, suffix = marks.voter_indexes, (marks,)
+        self.counts[marks.kind] += len(voters)
+        self.postal_voters.update(voters)
+        self.keyless_voters.update(voters)
+        # A concatenation with an empty history is `suffix` itself, so it takes no memory.
+        self._histories.update([(voter, self.get_history(voter) + suffix) for voter in voters])
 
 
 class AmendableState(Protocol):
@@ -297,10 +367,11 @@ def judge_amendment(state: AmendableState, amendment: Amended) -> AmendmentRejec
         return AmendmentRejection.GRACE_ENDED
     if amendment.kind in (AmendmentKind.EXTEND, AmendmentKind.ADD):
         return None
-    if state.get_receipt_index(amendment.voter_index) is not None:
+    voters = amendment.list_voters()
+    if any(state.get_receipt_index(voter) is not None for voter in voters):
         return AmendmentRejection.VOTER_COUNTED
-    if state.has_deposit(amendment.voter_index):
+    if any(map(state.has_deposit, voters)):
         return AmendmentRejection.VOTER_DEPOSITED
-    if state.get_reserving_cluster(amendment.voter_index) is not None:
+    if any(map(state.get_reserving_cluster, voters)):
         return AmendmentRejection.VOTER_RESERVED
     return None

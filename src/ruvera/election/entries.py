@@ -8,7 +8,7 @@ import msgspec
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.threshold import Dealing
-from ruvera.election.amendments import Amended, VotingResumed
+from ruvera.election.amendments import Amended, PostalMarked, VotingResumed
 from ruvera.election.checkpoint import (
     Checkpoint,
     QuorumKind,
@@ -16,6 +16,7 @@ from ruvera.election.checkpoint import (
     verify_server_signature,
 )
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT, DissolveProof
+from ruvera.election.decision_entries import DecisionEntry, ElectionCancelled
 from ruvera.election.deposit_entries import (
     DepositConflict,
     DepositEntry,
@@ -262,6 +263,7 @@ Entry = (
     | KeyShareConfirmed
     | ElectionOpened
     | Amended
+    | PostalMarked
     | VotingResumed
     | OfficerWaived
     | ClusterOpened
@@ -277,6 +279,8 @@ Entry = (
     | DecryptionShared
     | DepositEntry
     | TrusteeKeyEntry
+    | DecisionEntry
+    | ElectionCancelled
 )
 # The entries that carry one server's signature on `compute_entry_digest`.
 SignedEntry = ClusterOpened | ClusterReassigned
@@ -293,6 +297,7 @@ JointEntry = (
     | ElectionClosed
     | SetOpened
     | DepositsAbandoned
+    | ElectionCancelled
 )
 
 
@@ -321,6 +326,7 @@ class Rejection(StrEnum):
     RETIRED = "retired"
     DEPOSIT_NOT_PENDING = "deposit_not_pending"
     VOTER_NOT_FREE = "voter_not_free"
+    TOO_MANY_BALLOTS = "too_many_ballots"
 
 
 class Verdict(Record, frozen=True):

@@ -10,7 +10,6 @@ import msgspec
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.checkpoint import hash_ledger_leaf
-from ruvera.election.deposit_entries import ConflictReason
 from ruvera.election.entries import (
     ENTRY_VERSION,
     decode_verdict,
@@ -21,7 +20,9 @@ from ruvera.errors import VerificationError
 from ruvera.serialization import Index, Record, encode
 
 RAW_ENTRY_TYPE = "raw"
-_ENUM_VALUES = frozenset([*AmendmentKind, *ConflictReason])
+_ENUM_VALUES = frozenset(AmendmentKind)
+# The only field whose string is neither hexadecimal nor among _ENUM_VALUES.
+_TEXT_FIELD = "reason"
 
 
 class LedgerLine(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -112,5 +113,5 @@ def _convert_from_json(value: Any) -> Any:
     if isinstance(value, list):
         return [item if isinstance(item, int) else _convert_from_json(item) for item in value]
     if isinstance(value, dict):
-        return [_convert_from_json(item) for item in value.values()]
+        return [item if key == _TEXT_FIELD else _convert_from_json(item) for key, item in value.items()]
     return value

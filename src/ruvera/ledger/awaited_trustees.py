@@ -7,7 +7,7 @@ from ruvera.ledger.state import ElectionState, Phase
 
 def list_awaited_trustees(state: ElectionState) -> list[str]:
     """Return the names of those who owe a check, a confirmation or a release that is needed."""
-    if state.is_total_final:
+    if state.is_online_total_final:
         return []
     manifest, pending = state.manifest, state.deposits.pending
     trustees = set(range(manifest.trustee_count))

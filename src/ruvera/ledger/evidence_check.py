@@ -59,7 +59,8 @@ def _select_amendments(log: AmendmentLog, item: SubtotalEvidence) -> list[Amende
     with suppress(VerificationError):
         headers = decode_draft(decode_evidence(item.evidence).draft).headers
         voters.update(header.voter_index for header in headers)
-    return [amendment for voter in sorted(voters) for amendment in log.get_history(voter)]
+    amendments = {item.sequence: item for voter in voters for item in log.get_history(voter)}
+    return [amendments[sequence] for sequence in sorted(amendments)]
 
 
 def _verify_batch(

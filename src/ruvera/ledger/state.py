@@ -20,6 +20,7 @@ from ruvera.crypto.threshold import (
     remove_key_part,
 )
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
+from ruvera.election.decision_entries import (CancellationRequested, ElectionCancelled, OperatorApproved, PaperCounted, compute_decision_digest)
 from ruvera.election.deposit_entries import (
     DepositEntry,
     DepositsAbandoned,
@@ -59,9 +60,11 @@ from ruvera.election.entries import (
 )
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
+from ruvera.election.paper import PaperReport, add_public_counts, sum_paper_ballots
 from ruvera.election.result import Tally, build_tally
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.decisions import Decisions, compute_cancellation_root
 from ruvera.ledger.deposits import DepositState, OpenSet
 from ruvera.ledger.pending_deposits import AvailableCounts, RecordedDeposit
 from ruvera.ledger.suspensions import (
@@ -97,6 +100,7 @@ class Phase(Enum):
     OPEN = "open"
     CLOSED = "closed"
     DECRYPTED = "decrypted"
+    CANCELLED = "cancelled"
 
 
 class OpenCluster(Record, frozen=True):
@@ -195,6 +199,8 @@ class ElectionState:
         self.grace_ballot_count = 0
         self._grace_clusters: set[bytes] = set()
 
+        self.decisions = Decisions(manifest.quorum)
+        # The ElectionClosed or the ElectionCancelled. Only the first is a `closing_entry`.
         self.closed_index: int | None = None
         self.closing_entry: ElectionClosed | None = None
         self.decryption_shares: dict[int, bytes] = {}
@@ -242,10 +248,42 @@ class ElectionState:
         return self.is_awaiting_recovery or (self.is_voting_paused and not self.is_officer_waived)
 
     @property
-    def is_total_final(self) -> bool:
+    def is_online_total_final(self) -> bool:
         """Whether the grace, all clusters and all sets have ended, so no subtotal can follow."""
         has_clusters_ended = self.grace_ended_index is not None and not self.open_clusters
         return has_clusters_ended and self.deposits.is_settled
+
+    @property
+    def is_awaiting_paper(self) -> bool:
+        """Whether the grace has ended, and the close needs the paper ballots or their waiver."""
+        is_closing = self.phase is Phase.OPEN and self.grace_ended_index is not None
+        has_postal_voters = bool(self.amendments.postal_voters)
+        return is_closing and has_postal_voters and not self.decisions.is_paper_decided
+
+    @property
+    def is_total_final(self) -> bool:
+        """Whether no entry can change the closing root."""
+        return self.is_online_total_final and not self.is_awaiting_paper
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the election has a result or is cancelled, so that no share is needed."""
+        return self.phase in (Phase.DECRYPTED, Phase.CANCELLED)
+
+    @property
+    def cancellation_reason(self) -> str | None:
+        """The public reason, once the election is cancelled."""
+        return self.decisions.approved_reason if self.phase is Phase.CANCELLED else None
+
+    @property
+    def encrypted_ballot_count(self) -> int:
+        """The number of ballots in `encrypted_total`. `ballot_count` has only the online ones."""
+        paper = self.decisions.paper
+        return self.ballot_count + (len(paper.ballots) if paper else 0)
+
+    def report_paper(self) -> PaperReport | None:
+        """Return what is public about the paper ballots, or None without postal voters."""
+        return self.decisions.report_paper(len(self.amendments.postal_voters), self.ballot_count)
 
     def compute_grace_end_s(self) -> float:
         """Return the Unix time at which the grace ended. Until it is used, that is its limit."""
@@ -254,12 +292,17 @@ class ElectionState:
 
     def compute_closing_root(self) -> bytes:
         """Return a digest of every value that the result depends on."""
+        if (reason := self.decisions.approved_reason) is not None:
+            return compute_cancellation_root(reason)
+        paper = self.decisions.paper
+        paper_digest = compute_decision_digest(self.manifest.digest, paper) if paper else b""
         return hash_fields(
             "closing-root",
             self.election_key.encode() if self.election_key else b"",
             encode_ciphertexts(self.encrypted_total.get_ciphertexts()),
             self.ballot_count,
             self.amendments.member_count,
+            *([paper_digest] if self.amendments.postal_voters else []),
         )
 
     def get_joint_key(self) -> JointKey | None:
@@ -463,9 +506,20 @@ class ElectionState:
             case GraceEnded():
                 self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
                 self.unconfirmed_recovery = None
+                self.decisions = self.decisions.discard_pending()
                 # Trustees accept the voters of a dropped set only after the officer's resumption.
                 if self.is_officer_waived:
                     self.deposits.abandon_deposits(self.size)
+            case PaperCounted():
+                self._count_paper(entry)
+            case CancellationRequested():
+                self.decisions = self.decisions.add_request(entry)
+            case OperatorApproved():
+                self.decisions = self.decisions.add_approval(entry.server)
+            case ElectionCancelled():
+                self.phase, self.unconfirmed_recovery = Phase.CANCELLED, None
+                self.closed_index = self.grace_ended_index = self.size
+                self.deposits.abandon_deposits(self.size)
             case ElectionClosed():
                 self.phase = Phase.CLOSED
                 self.closed_index, self.closing_entry = self.size, entry
@@ -476,7 +530,14 @@ class ElectionState:
             case _ if isinstance(entry, TrusteeKeyEntry):
                 self.trustee_key.apply_entry(entry)
 
+    def _count_paper(self, entry: PaperCounted) -> None:
+        self.decisions = self.decisions.add_paper(entry)
+        if entry.ballots and self.election_key is not None:
+            ciphertexts = sum_paper_ballots(self.manifest, self.election_key, entry)
+            self.encrypted_total.add_subtotal(ciphertexts)
+
     def _record_recovery(self, entry: Recovered) -> None:
+        self.decisions = self.decisions.discard_pending()
         signers = sorted(item.server_index for item in entry.statements)
         fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
         self.retired_digests.update([self.recovery_digest, *self.reported_digests])
@@ -486,6 +547,7 @@ class ElectionState:
         self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
         # Clearing a fallback check could reopen a total whose root the servers have signed.
         if not self.is_total_final:
+        if self.manifest.trustees and not self.is_online_total_final:
             self.deposits.pending.clear_checks()
             for cluster_id, cluster in list(self.open_clusters.items()):
                 self._end_cluster(cluster_id, cluster.reserved_voters, is_exposing=True)
@@ -592,8 +654,10 @@ class ElectionState:
         if self.manifest.has_trustee_key:
             total = tuple(remove_key_part(total, self.trustee_key.decryption_shares))
         try:
-            values = combine_decryption_shares(total, self.decryption_shares, self.ballot_count)
-            self.tally = build_tally(self.manifest, values, self.ballot_count)
+            count = self.encrypted_ballot_count
+            values = combine_decryption_shares(total, self.decryption_shares, count)
+            tally = build_tally(self.manifest, values, count)
+            self.tally = add_public_counts(tally, self.report_paper())
         except VerificationError as error:
             self.decryption_error = str(error)
             return

@@ -167,7 +167,7 @@ async def _await_opening(node: TallyNode, key_directory: Path) -> None:
     while True:
         state = node.context.state
         has_opened = state.opened_index is not None and node.clock.get_time_until_opening_s() <= 0
-        if has_opened or any(item.member_tag for item in state.amendments.entries):
+        if has_opened or any(item.nonce for item in state.amendments.entries):
             break
         await asyncio.sleep(_OPENING_POLL_INTERVAL_S)
     await asyncio.to_thread(call_or_abort, record_opening, key_directory, node.context.manifest)

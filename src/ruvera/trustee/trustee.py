@@ -111,7 +111,7 @@ class Trustee:
                 tasks.create_task(copy.fetch_forever()),
                 tasks.create_task(upload_deposits_forever(self._context, state)),
             ]
-            while state.counts is None:
+            while not state.is_finished:
                 self._step_needed.clear()
                 # While it catches up, most of the state's deposits and sets have long ended.
                 if self.mirror.is_current:

@@ -7,8 +7,8 @@ A `judge_*` function rejects a forged or malformed value by raising Verification
 from collections.abc import Callable, Collection
 from typing import Any
 
-from ruvera.election import deposit_entries, entries, trustee_key_entries
-from ruvera.election.amendments import Amended, VotingResumed, judge_amendment
+from ruvera.election import decision_entries, deposit_entries, entries, trustee_key_entries
+from ruvera.election.amendments import Amended, PostalMarked, VotingResumed, judge_amendment
 from ruvera.election.entries import (
     Entry,
     Rejection,
@@ -16,7 +16,15 @@ from ruvera.election.entries import (
 )
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rollbacks import RootSource
-from ruvera.ledger.rules import closing, clusters, deposits, keys, recovery, trustee_key
+from ruvera.ledger.rules import (
+    closing,
+    clusters,
+    decisions,
+    deposits,
+    keys,
+    recovery,
+    trustee_key,
+)
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState, Phase
 
@@ -78,11 +86,15 @@ _PAUSED_BY_ROLLBACK = (
     deposit_entries.SetOpened,
     deposit_entries.SetRestored,
     deposit_entries.DepositsAbandoned,
+    decision_entries.DecisionEntry,
+    decision_entries.ElectionCancelled,
 )
 _ANY_PHASE = tuple(Phase)
 _KEY_GENERATION = (Phase.KEY_GENERATION,)
 _OPEN = (Phase.OPEN,)
 _CLOSED = (Phase.CLOSED,)
+# The clusters that are open at a cancellation end as usual.
+_CLUSTER_PHASES = (Phase.OPEN, Phase.CANCELLED)
 
 _RULES: _Rules = {
     entries.TermStarted: (_ANY_PHASE, _accept_entry),
@@ -95,10 +107,11 @@ _RULES: _Rules = {
     entries.KeyShareConfirmed: (_KEY_GENERATION + _OPEN, keys.judge_key_share_confirmed),
     entries.ElectionOpened: (_KEY_GENERATION, keys.judge_election_opened),
     Amended: (_KEY_GENERATION + _OPEN, _judge_amended),
+    PostalMarked: (_KEY_GENERATION + _OPEN, _judge_amended),
     entries.ClusterOpened: (_OPEN, clusters.judge_cluster_opened),
-    entries.ClusterReassigned: (_OPEN, clusters.judge_cluster_reassigned),
-    entries.SubtotalCommitted: (_OPEN, clusters.judge_subtotal_committed),
-    entries.ClusterAborted: (_OPEN, clusters.judge_cluster_aborted),
+    entries.ClusterReassigned: (_CLUSTER_PHASES, clusters.judge_cluster_reassigned),
+    entries.SubtotalCommitted: (_CLUSTER_PHASES, clusters.judge_subtotal_committed),
+    entries.ClusterAborted: (_CLUSTER_PHASES, clusters.judge_cluster_aborted),
     deposit_entries.DepositsRecorded: (_OPEN, deposits.judge_deposits_recorded),
     deposit_entries.DepositsChecked: (_OPEN, deposits.judge_deposits_checked),
     deposit_entries.DepositVoided: (_OPEN, deposits.judge_deposit_voided),
@@ -118,4 +131,8 @@ _RULES: _Rules = {
     trustee_key_entries.TrusteeKeyConfirmed: (_KEY_GENERATION, trustee_key.judge_key_confirmed),
     trustee_key_entries.TotalEndorsed: (_CLOSED, trustee_key.judge_total_endorsed),
     trustee_key_entries.TrusteeDecryptionShared: (_CLOSED, trustee_key.judge_decryption_shared),
+    decision_entries.PaperCounted: (_OPEN, decisions.judge_paper_counted),
+    decision_entries.CancellationRequested: (_OPEN, decisions.judge_cancellation_requested),
+    decision_entries.OperatorApproved: (_OPEN, decisions.judge_operator_approved),
+    decision_entries.ElectionCancelled: (_OPEN, decisions.judge_election_cancelled),
 }

@@ -42,7 +42,7 @@ def judge_grace_started(state: ElectionState, entry: entries.GraceStarted) -> Ve
 
 
 def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded) -> Verdict:
-    if state.grace_started_index is None:
+    if state.grace_started_index is None or state.decisions.approved_reason is not None:
         return Verdict(Rejection.WRONG_PHASE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.DUPLICATE)

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signature, verify_server_signatures
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.deposit_entries import DepositsAbandoned, SetOpened
 from ruvera.election.entries import JointEntry, Rejection, Verdict
 from ruvera.election.manifest import Manifest
@@ -28,7 +29,7 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
             return len(signers) > manifest.fault_limit
         case entries.GraceStarted() | entries.GraceTicked() | entries.GraceEnded():
             return len(signers) >= manifest.clock_majority
-        case entries.OfficerWaived() | entries.ElectionClosed():
+        case entries.OfficerWaived() | entries.ElectionClosed() | ElectionCancelled():
             return len(signers) >= manifest.quorum
 
 

@@ -113,7 +113,7 @@ class DepositCopier:
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
         if not context.replica.is_ready or self._is_erased:
             return
-        if context.state.phase is Phase.DECRYPTED:
+        if context.state.is_finished:
             self._is_erased = self.is_restored = True
             self._searches = {}
             self._table.erase_all()

@@ -6,6 +6,7 @@ from math import ceil
 
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.closing_record import KeyDirectoryStore, SegmentKind
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import (
     ElectionClosed,
     Entry,
@@ -23,7 +24,10 @@ from ruvera.text.count_format import format_count
 
 
 class Closing:
-    """Signs one closing root ever: that of its committed ledger, once every cluster has ended."""
+    """Signs one closing root ever: that of its committed ledger, once it is final.
+
+    An approved cancellation is such a root, so no total can be closed after it.
+    """
 
     def __init__(
         self,
@@ -48,6 +52,8 @@ class Closing:
         state, majority = self._context.state, self._context.manifest.clock_majority
         if state.phase is not Phase.OPEN:
             return None
+        if state.decisions.approved_reason is not None:
+            return self._describe_root_blocker()
         if state.grace_ended_index is None:
             is_started = state.grace_started_index is not None
             wait_s = self._clock.get_extension_deadline_s() - self._clock.get_time_s()
@@ -71,6 +77,15 @@ class Closing:
                 f"closing waits for {format_count(state.deposits.waiting_count, 'deposit')}; "
                 f"{state.manifest.trustee_threshold} trustees must run `ruvera trustee` together"
             )
+        if state.is_awaiting_paper:
+            voters = format_count(len(state.amendments.postal_voters), "postal voter")
+            return (
+                f"closing waits for the paper ballots of {voters}; the officer must run "
+                f"`ruvera postal count`, or {state.manifest.quorum} operators `ruvera postal waive`"
+            )
+        return self._describe_root_blocker()
+
+    def _describe_root_blocker(self) -> str:
         if self._is_write_started and self._is_root_allowed is None:
             return (
                 "this server is writing the closing root to its key directory; if this lasts, "
@@ -82,8 +97,8 @@ class Closing:
                 "entries were lost; restore a data directory that has them"
             )
         return (
-            f"closing needs the signatures of {state.manifest.quorum} servers; start the servers "
-            "that are down, from backups of their key directories if necessary"
+            f"closing needs the signatures of {self._context.manifest.quorum} servers; start the "
+            "servers that are down, from backups of their key directories if necessary"
         )
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
@@ -93,7 +108,13 @@ class Closing:
             if not self._is_write_started:
                 self._record_root(state.compute_closing_root())
             return
-        if state.phase is not Phase.OPEN or state.is_grace_blocked:
+        if state.phase is not Phase.OPEN or state.is_awaiting_recovery:
+            return
+        if (reason := state.decisions.approved_reason) is not None:
+            is_stored = self._record_root(state.compute_closing_root())
+            yield StatementDraft(ElectionCancelled(reason), is_stored)
+            return
+        if state.is_grace_blocked:
             return
         if state.grace_started_index is None:
             closes_at_ms = convert_to_ms(state.closes_at_s)
@@ -132,5 +153,6 @@ class Closing:
 
     def _handle_commit(self) -> None:
         state = self._context.state
-        if state.is_total_final and state.phase is Phase.OPEN:
+        is_root_final = state.is_total_final or state.decisions.approved_reason is not None
+        if is_root_final and state.phase is Phase.OPEN:
             self._context.runtime.call_later(0.0, self._exchange.send_statements)
