@@ -1,0 +1,250 @@
+"""`ruvera postal`: mark the postal voters, and add their paper ballots to the count."""
+
+import asyncio
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from random import SystemRandom
+
+import click
+from msgspec.structs import astuple
+
+from ruvera.admin.codes import check_private_path
+from ruvera.admin.codes_file import MEMBER_COLUMNS, CodeRow, CodesFile
+from ruvera.admin.csv_output import escape_cell, format_rows, write_csv_parts
+from ruvera.admin.doubts import MAX_LISTED_ROWS
+from ruvera.admin.member_list import ReadOptions
+from ruvera.admin.officer_key import get_default_key_path, load_officer_key
+from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
+from ruvera.admin.postal_voters import find_listed_members, mark_postal_voters
+from ruvera.api.decision_messages import DecisionStatus, FinalOnlineTotal
+from ruvera.api.officer_responses import VotedFlag
+from ruvera.cli import approvals
+from ruvera.cli.amend import create_session
+from ruvera.cli.api_query import query_api
+from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
+from ruvera.cli.ledger_source import open_ledger_source
+from ruvera.cli.officer_support import FILE, codes_option, officer_key_option
+from ruvera.cli.path_types import EXISTING_FILE
+from ruvera.cli.roll import add_member_list_parameters
+from ruvera.client.api import ApiClient
+from ruvera.client.decisions import fetch_decision_status, submit_decision
+from ruvera.election import paper
+from ruvera.election.decision_entries import PaperCounted, compute_waiver_subject, sign_decision
+from ruvera.election.files import write_new_file
+from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.manifest import Manifest
+from ruvera.election.paper import PaperStatus
+from ruvera.election.result import Tally
+from ruvera.election.rule_text import format_question_prefix
+from ruvera.errors import InputError, RuveraError
+from ruvera.text.count_format import format_count
+
+_PROGRESS_INTERVAL_S = 5.0
+_EFFECTS = {
+    PaperStatus.PUBLIC: "These totals are published, and added to the online result.",
+    PaperStatus.ENCRYPTED: f"Under {MIN_SET_SIZE} ballots are encrypted. Only their sum with the "
+    "online ballots is published, so keep these totals secret.",
+    PaperStatus.TOO_FEW: f"No online ballot is counted, and a result of under {MIN_SET_SIZE} "
+    "ballots could reveal them. They are NOT counted, and only their number is published.",
+}
+
+
+@click.group("postal", short_help="Mark postal voters, and count their paper ballots.")
+def postal_group() -> None:
+    """Let members vote on paper instead of online."""
+
+
+@postal_group.command("mark")
+@add_member_list_parameters
+@manifest_option
+@codes_option
+@officer_key_option
+@click.option(
+    "--output",
+    "output_path",
+    required=True,
+    type=FILE,
+    help="New private CSV of the listed members who have already voted online.",
+)
+def mark_voters(
+    members_path: Path,
+    read_options: ReadOptions,
+    manifest: Manifest,
+    codes: CodesFile,
+    officer_key_path: Path | None,
+    output_path: Path,
+) -> None:
+    """Disable the codes of the members in FILE, who may then vote on paper.
+
+    This is possible until the grace ends, and safe to repeat. `ruvera amend reissue` clears a mark.
+    """
+    check_private_path(output_path, get_election_directory())
+    if output_path.exists() or not output_path.parent.is_dir():
+        raise InputError(f"--output {output_path} must be a new file in an existing directory")
+    session, next_print_s = create_session(manifest, officer_key_path), time.monotonic()
+
+    def print_progress(member_count: int) -> None:
+        nonlocal next_print_s
+        if time.monotonic() >= next_print_s + _PROGRESS_INTERVAL_S:
+            next_print_s = time.monotonic()
+            click.echo(f"{member_count:,} of {len(rows):,} members are done", err=True)
+
+    with session.open_step():
+        rows = find_listed_members(members_path, read_options, codes, session.log)
+        online_flags = mark_postal_voters(session, rows, print_progress)
+    lines = format_rows(_generate_online_rows(rows, online_flags))
+    write_csv_parts(output_path, [*MEMBER_COLUMNS, "online_ballot"], lines)
+    click.echo(
+        f"Marked: {len(rows) - len(online_flags):,} of {format_count(len(rows), 'listed member')}. "
+        f"The election has {format_count(len(session.log.postal_voters), 'postal voter')}."
+    )
+    click.echo(
+        f"Already voted online: {len(online_flags):,}, listed in {output_path}. Set their paper "
+        "ballots aside unopened."
+    )
+
+
+def _generate_online_rows(
+    rows: Mapping[int, CodeRow], online_flags: Mapping[int, int]
+) -> Iterator[list[str]]:
+    for voter, flag in sorted(online_flags.items()):
+        yield [*map(escape_cell, astuple(rows[voter].member)), VotedFlag(flag).name.lower()]
+
+
+@postal_group.command("template")
+@manifest_option
+@click.option("--output", "output_path", required=True, type=FILE, help="New TOML file.")
+def write_template(manifest: Manifest, output_path: Path) -> None:
+    """Write a file of totals with every option, to fill in for `count`."""
+    write_new_file(output_path, format_totals_template(manifest).encode())
+    click.echo(f"Wrote {output_path}.")
+
+
+@postal_group.command("count")
+@add_member_list_parameters
+@click.option(
+    "--totals", "totals_path", required=True, type=EXISTING_FILE, help="The filled-in template."
+)
+@manifest_option
+@codes_option
+@officer_key_option
+@approvals.yes_option
+def count_paper(
+    members_path: Path,
+    read_options: ReadOptions,
+    totals_path: Path,
+    manifest: Manifest,
+    codes: CodesFile,
+    officer_key_path: Path | None,
+    is_confirmed: bool,
+) -> None:
+    """After the grace, sign the totals of the paper ballots. The election then closes.
+
+    FILE has every member whose paper ballot is in the totals, and may have other postal voters.
+    """
+    key = load_officer_key(officer_key_path or get_default_key_path(get_election_directory()), manifest)
+    tally = load_paper_totals(totals_path, manifest)
+    # Before the marks are read: if a recovery changes them afterwards, the entry is void.
+    status = query_api(manifest, None, fetch_decision_status)
+    online_total = _check_is_awaiting_paper(status)
+    if online_total is None:
+        raise InputError("the last online ballots are still being counted; see `ruvera status`")
+    _check_paper_voters(manifest, members_path, read_options, codes, tally.ballot_count)
+    _print_totals(manifest, tally)
+    paper_status = paper.select_paper_status(tally.ballot_count, online_total.ballot_count)
+    click.echo(_EFFECTS[paper_status])
+    if not is_confirmed:
+        click.confirm("The totals cannot be corrected afterwards. Sign them?", abort=True)
+    entry = paper.fill_paper_entry(
+        manifest,
+        query_api(manifest, None, ApiClient.get_election_key),
+        PaperCounted(status.recovery_digest, online_total.prefix_digest, tally.ballot_count),
+        tally.counts,
+        online_total.ballot_count,
+        SystemRandom(),
+    )
+    signed_entry = sign_decision(manifest.digest, key, entry)
+    report = asyncio.run(submit_decision(manifest, signed_entry, _is_paper_decided)).paper
+    expected_fields = (paper_status, entry.ballot_count, entry.counts)
+    if report is None or (report.status, report.ballot_count, report.counts) != expected_fields:
+        raise RuveraError("a waiver or other totals have committed first; see `ruvera status`")
+    click.echo(f"Entered {format_count(tally.ballot_count, 'paper ballot')}. The election closes.")
+
+
+@postal_group.command("waive")
+@manifest_option
+@approvals.key_directories_option
+@approvals.yes_option
+def waive_paper(manifest: Manifest, key_directories: tuple[Path, ...], is_confirmed: bool) -> None:
+    """As an operator, approve a close without the paper ballots, if the officer cannot sign."""
+    status = query_api(manifest, None, fetch_decision_status)
+    _check_is_awaiting_paper(status)
+    subject = compute_waiver_subject(status.recovery_digest)
+    entries = approvals.sign_approvals(manifest, key_directories, subject)
+    if not is_confirmed:
+        click.confirm(
+            f"With the approvals of {manifest.quorum} servers, no paper ballot is ever counted, "
+            "which may change the outcome. This cannot be undone. Approve?",
+            abort=True,
+        )
+    status = approvals.submit_approvals(
+        manifest, entries, lambda item: None if _is_paper_decided(item) else item.waivers
+    )
+    if not _is_paper_decided(status):
+        click.echo(f"The waiver has {len(status.waivers)} of {manifest.quorum} required approvals.")
+    elif len(status.waivers) >= manifest.quorum:
+        click.echo("The election closes without the paper ballots.")
+    else:
+        click.echo("The officer has entered the paper ballots meanwhile.")
+
+
+def _is_paper_decided(status: DecisionStatus) -> bool:
+    return status.paper is not None and status.paper.status is not PaperStatus.AWAITED
+
+
+def _check_is_awaiting_paper(status: DecisionStatus) -> FinalOnlineTotal | None:
+    """Return the online total if it is final, or raise InputError."""
+    if status.cancellation_reason is not None:
+        raise InputError("the election is cancelled")
+    if status.paper is None:
+        raise InputError(
+            "the ledger has no postal voter, so it takes no paper ballot; `ruvera postal mark` "
+            "works until the grace ends"
+        )
+    if _is_paper_decided(status):
+        raise InputError("the paper ballots are already entered or waived; see `ruvera status`")
+    if not status.has_grace_ended:
+        raise InputError("the grace has not ended, and the close waits for paper only after it")
+    return status.online_total
+
+
+def _check_paper_voters(
+    manifest: Manifest, path: Path, options: ReadOptions, codes: CodesFile, ballot_count: int
+) -> None:
+    """Require that the ledger marks each member in `path`, so that none is counted online too.
+
+    A reissue clears a mark, and a recovery can drop one.
+    """
+    log = open_ledger_source(manifest).get_amendments()
+    rows = find_listed_members(path, options, codes, log)
+    if unmarked := sorted(rows.keys() - log.postal_voters):
+        member_ids = (repr(rows[voter].member.member_id) for voter in unmarked[:MAX_LISTED_ROWS])
+        raise InputError(
+            f"{path} has {format_count(len(unmarked), 'member')} without a postal mark, who may "
+            f"have voted online: {', '.join(member_ids)}. Remove them from the file, and their "
+            "paper ballots from the totals"
+        )
+    if ballot_count > len(rows):
+        raise InputError(
+            f"the totals have {format_count(ballot_count, 'ballot')}, but {path} has only "
+            f"{format_count(len(rows), 'postal voter')}"
+        )
+
+
+def _print_totals(manifest: Manifest, tally: Tally) -> None:
+    click.echo(f"Paper ballots: {tally.ballot_count:,}")
+    for index, (question, counts) in enumerate(zip(manifest.questions, tally.counts, strict=True)):
+        print_line(format_question_prefix(index, len(manifest.questions)) + question.heading)
+        for label, count in zip(question.options, counts, strict=True):
+            print_line(f"  {count:10,}  {label}")
