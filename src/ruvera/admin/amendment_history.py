@@ -10,7 +10,7 @@ import msgspec
 from ruvera.admin.staged_file import PENDING_SUFFIX, StagedFile
 from ruvera.api.officer_responses import PastRecovery
 from ruvera.election import files
-from ruvera.election.amendments import Amended, AmendmentKind
+from ruvera.election.amendments import AmendmentKind, AnyAmendment
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
 from ruvera.serialization import Bytes32
@@ -29,8 +29,8 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     version: int = AMENDMENT_HISTORY_VERSION
     election_id: bytes = b""
-    amendments: list[Amended] = []
-    lost: list[Amended] = []
+    amendments: list[AnyAmendment] = []
+    lost: list[AnyAmendment] = []
     recovery_ids: list[Bytes32] = []
     is_new: bool = False
 

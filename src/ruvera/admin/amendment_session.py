@@ -223,6 +223,10 @@ class AmendmentSession:
             # Another addition has the lost one's voter index, and its ID may be an alias.
             if stored.kind is AmendmentKind.ADD and any(item.kind is stored.kind for item in lost):
                 raise AmendmentRejectedError("a later addition may be that of the same person")
+            if stored.kind is AmendmentKind.POSTAL and any(
+                item.kind is AmendmentKind.ADD for item in lost
+            ):
+                raise AmendmentRejectedError("a voter index may now be that of another member")
             amendment = resign_amendment(log.manifest, self.officer_key, log.next_sequence, stored)
             if conflict := log.find_conflict(amendment):
                 raise AmendmentRejectedError(FINAL_REJECTIONS[conflict])
@@ -278,7 +282,7 @@ def _find_commit(log: AmendmentLog, stored: Amended) -> Amended | None:
     """Return the amendment of `log` that has the effect of `stored`."""
     if stored.kind is AmendmentKind.EXTEND:
         return log.latest_extension if log.closes_at_s >= stored.closes_at_s else None
-    history = log.get_history(stored.voter_index)
+    history = log.get_history(stored.list_voters()[0])
     return next((item for item in history if item.nonce == stored.nonce), None)
 
 

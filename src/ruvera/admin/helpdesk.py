@@ -25,6 +25,7 @@ class CodeStatus(Enum):
 
     VALID = "valid"
     REVOKED = "revoked"
+    POSTAL = "disabled, since the member votes by post"
     REMOVED = "member removed"
     POSSIBLY_ADDED = "withdrawn, but another copy of the files may have added the member again"
     UNKNOWN_ADDITION = "added with another copy of the codes files, or by an interrupted command"
@@ -71,6 +72,8 @@ def get_code_status(
         if unknown_indexes and log.get_history(unknown_indexes[-1])[0].sequence > removal.sequence:
             return CodeStatus.POSSIBLY_ADDED
         return CodeStatus.REMOVED
+    if voter_index in log.postal_voters:
+        return CodeStatus.POSTAL
     if not log.has_key(voter_index):
         return CodeStatus.REVOKED
     if not row.is_granted(log):
@@ -84,9 +87,7 @@ def find_amended_members(
     codes: CodesFile, log: AmendmentLog, lost_amendments: Collection[Amended]
 ) -> dict[Amended, str]:
     """Return the member_id of each amendment of `log` or `lost_amendments` that has a row."""
-    amendments = [
-        item for item in (*log.entries, *lost_amendments) if item.kind is not AmendmentKind.EXTEND
-    ]
+    amendments = [item for item in (*log.entries, *lost_amendments) if item.member_tag]
     indexes = {item.voter_index for item in amendments}
     ids_by_index: dict[int, str] = {}
     ids_by_key: dict[bytes, str] = {}

@@ -10,17 +10,10 @@ DECISIONS_PATH = "/v1/decisions"
 MAX_DECISION_BYTES = 384 * 2**10
 
 
-class FinalOnlineTotal(Struct, frozen=True):
-    """What a PaperCounted depends on, once no online ballot can follow."""
-
-    ballot_count: int
-    prefix_digest: bytes
-
-
 class DecisionStatus(Struct, frozen=True):
     """GET /v1/decisions. `approvers` and `waivers` are the indexes of the approving servers.
 
-    It omits what changes with every ballot, so that the servers' responses are equal.
+    `online_ballot_count` is None until it is final, so that the servers' responses are equal.
     """
 
     is_open: bool
@@ -32,4 +25,4 @@ class DecisionStatus(Struct, frozen=True):
     cancellation_reason: Reason | None
     paper: PaperReport | None
     waivers: tuple[int, ...]
-    online_total: FinalOnlineTotal | None
+    online_ballot_count: int | None

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from ruvera.election.amendments import Amended
 from ruvera.election.checkpoint import CheckpointStatus
+from ruvera.election.paper import PaperReport
 from ruvera.election.result import ElectionResult
 
 # A certificate may serve several elections, so each response has the hexadecimal manifest digest.
@@ -16,6 +17,7 @@ MIN_REFRESH_INTERVAL_S = 5.0
 CHECKPOINT_REPORT_PATH = "/v1/checkpoints"
 # The JSON of a checkpoint with the signatures of 1,000 servers.
 MAX_CHECKPOINT_BYTES = 88 * 2**10
+CANCELLED_CODE = "cancelled"
 ROLLBACK_CODE = "rollback"
 ROLLBACK_MESSAGE = (
     "the servers have lost committed entries, which may include receipted ballots. Voting and the "
@@ -32,7 +34,7 @@ CERTIFICATE_BLOCKER_CODES = (
 )
 
 CertificateDefect = Literal["missing", "untrusted", "wrong_name"]
-PhaseName = Literal["key_generation", "open", "closed", "decrypted"]
+PhaseName = Literal["key_generation", "open", "closed", "decrypted", "cancelled"]
 PeriodName = Literal["before_opening", "open", "grace", "closed"]
 # Up to the year 6325, so that a client can format any server's time.
 UnixSeconds = Annotated[float, Meta(ge=0, le=2**37)]
@@ -99,6 +101,13 @@ class DepositStatus(Struct, frozen=True):
     is_abandoned: bool
 
 
+class CancellationStatus(Struct, frozen=True):
+    """The officer's request, and how many servers' operators have approved it."""
+
+    reason: str
+    approval_count: int
+
+
 class StatusResponse(Struct, frozen=True):
     """GET /v1/status. Fields from the ledger are None or empty until `is_ready`."""
 
@@ -142,6 +151,8 @@ class StatusResponse(Struct, frozen=True):
     rollback_count: int | None = None
     deposits: DepositStatus | None = None
     awaited_key_trustees: list[str] = []
+    paper: PaperReport | None = None
+    cancellation: CancellationStatus | None = None
 
     def list_servers(self) -> list[ServerStatus]:
         """Return the servers of all regions, in order of index."""
@@ -180,6 +191,7 @@ class ResultResponse(ElectionResult, frozen=True):
     grace_ballot_count: int = 0
     rollback_count: int = 0
     uncounted_deposit_count: int = 0
+    paper: PaperReport | None = None
 
 
 class CheckpointResponse(Struct, frozen=True):

@@ -4,6 +4,7 @@ import msgspec
 
 from ruvera.audit.certificate import CERTIFICATE_VERSION
 from ruvera.audit.ledger_replay import LedgerReplay
+from ruvera.election.question import Question
 from ruvera.errors import VerificationError
 
 
@@ -17,6 +18,7 @@ class CancellationCertificate(msgspec.Struct, frozen=True, kw_only=True):
     version: int = CERTIFICATE_VERSION
     manifest_digest: str
     organization: str
+    questions: tuple[Question, ...]
     cancellation_reason: str
     server_names: list[str]
     server_count: int
@@ -42,6 +44,7 @@ def build_cancellation_certificate(replay: LedgerReplay) -> CancellationCertific
     return CancellationCertificate(
         manifest_digest=manifest.digest.hex(),
         organization=manifest.organization,
+        questions=manifest.questions,
         cancellation_reason=state.cancellation_reason,
         server_names=[manifest.servers[index].name for index in sorted(state.decisions.approvers)],
         server_count=manifest.server_count,

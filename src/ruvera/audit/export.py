@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import AsyncExitStack, ExitStack, aclosing, suppress
 from itertools import cycle
@@ -11,12 +12,14 @@ from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import TypeVar
 
+from ruvera.api.responses import CANCELLED_CODE
 from ruvera.audit.lost_evidence import verify_declared_loss
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.crypto.group import POINT_SIZE
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import (
     DecryptionShared,
     SubtotalCommitted,
@@ -82,7 +85,7 @@ async def export_record(
         source = _ApiSource(manifest, clients)
         roll = await source.download_roll(manifest, directory)
         await source.download_ledger(checkpoint)
-        while include_result and source.count_decryption_shares() < manifest.decryption_threshold:
+        while include_result and not source.has_final_entries():
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
         buffered_count = count_clusters_within(manifest, _MAX_BUFFERED_BYTES)
@@ -175,12 +178,16 @@ class _ApiSource:
         if checkpoint.size > len(entries):
             await self._fetch_part(resume_download)
 
-    def count_decryption_shares(self) -> int:
-        return sum(
-            isinstance(try_decode_entry(payload), DecryptionShared)
-            and decode_verdict(verdict).is_accepted
+    def has_final_entries(self) -> bool:
+        """Return whether the downloaded ledger has the decryption or the cancellation."""
+        counts = Counter(
+            type(entry)
             for payload, verdict in self._entries
+            if isinstance(entry := try_decode_entry(payload), DecryptionShared | ElectionCancelled)
+            and decode_verdict(verdict).is_accepted
         )
+        is_decrypted = counts[DecryptionShared] >= self._manifest.decryption_threshold
+        return is_decrypted or ElectionCancelled in counts
 
     async def fetch_later_checkpoint(self) -> Checkpoint:
         async def request_checkpoint(client: ApiClient) -> Checkpoint:
@@ -252,7 +259,12 @@ class _ApiSource:
 async def _fetch_final_state(
     client: ApiClient, include_result: bool
 ) -> tuple[Tally | None, Checkpoint]:
-    tally = (await client.get_result()).tally if include_result else None
+    try:
+        tally = (await client.get_result()).tally if include_result else None
+    except ApiError as error:
+        if error.code != CANCELLED_CODE:
+            raise
+        tally = None
     return tally, await client.get_checkpoint()
 
 

@@ -10,6 +10,7 @@ from ruvera.audit.record_reader import open_record
 from ruvera.audit.verify import verify_record_is_complete
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import DecryptionShared, decode_verdict
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
@@ -24,11 +25,11 @@ T = TypeVar("T")
 RESULT_PROOF_VERSION = 1
 # A proof has about 50 MB at the maximum of 1,000 servers.
 MAX_RESULT_PROOF_BYTES = 2**26
-_SHARE_TAGS = [item.__struct_config__.tag for item in (DecryptionShared, TrusteeDecryptionShared)]
+_PROOF_TAGS = {item.__struct_config__.tag for item in (DecryptionShared, TrusteeDecryptionShared, ElectionCancelled)}
 
 
 class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The content of a manifest file, and the committed decryption shares."""
+    """The content of a manifest file, and the decryption shares or the cancellation."""
 
     version: int
     manifest: bytes
@@ -42,7 +43,7 @@ def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False
     with open_record(record_path) as reader:
         for line in reader.read_lines(LEDGER_FILE, LedgerLine):
             tree.append(bytes.fromhex(line.leaf_hash))
-            if line.type in _SHARE_TAGS:
+            if line.type in _PROOF_TAGS:
                 share_lines.append(line)
     shares = []
     for line in share_lines:
@@ -57,9 +58,9 @@ def verify_result_proof(path: Path) -> Manifest:
     """Return the manifest of the election whose result the file at `path` proves."""
     proof = read_result_proof(path, ResultProof)
     manifest = decode_manifest(proof.manifest)
-    check_share_count(
-        path, manifest, [verify_proven_entry(manifest, share) for share in proof.shares]
-    )
+    entries = [verify_proven_entry(manifest, share) for share in proof.shares]
+    if not any(isinstance(entry, ElectionCancelled) for entry in entries):
+        check_share_count(path, manifest, entries)
     return manifest
 
 

@@ -1,14 +1,17 @@
 """`ruvera certificate`: certify the result of a verified record."""
 
+from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import click
 from msgspec.structs import replace
 
+from ruvera.audit.cancellation import CancelledElectionError
 from ruvera.audit.publication import FINAL_DIRECTORY
 from ruvera.audit.record_link import check_record_url, write_record_link
-from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_report
+from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_cancellation, print_report
 from ruvera.cli.election_format import (
     load_any_manifest,
     select_record_format,
@@ -18,6 +21,7 @@ from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import stage_directory
 from ruvera.errors import InputError
+from ruvera.page.cancellation_files import write_cancellation
 from ruvera.page.certificate_files import CERTIFICATE_PAGE_FILE, write_certificate
 from ruvera.page.site import load_site_translations
 from ruvera.page.translation import Translation
@@ -60,7 +64,7 @@ def certify_result(
     translations: list[Translation],
     fingerprint: bytes | None,
 ) -> None:
-    """Verify a record, and write the certificate of its result.
+    """Verify a record, and write the certificate of its result or its cancellation.
 
     With --site and without --translation, the certificate has the languages of the site.
     """
@@ -89,23 +93,33 @@ def certify_result(
             final_directory = stack.enter_context(stage_directory(final_path))
             translations = translations or load_site_translations(site_directory)
         election_format = select_record_format(record_path)
-        record = stack.enter_context(
-            election_format.open_verified_record(
-                record_path, create_progress_printer(), fingerprint, ()
+        write_files: Callable[[Path, list[Translation]], None]
+        try:
+            record = stack.enter_context(
+                election_format.open_verified_record(
+                    record_path, create_progress_printer(), fingerprint, ()
+                )
             )
-        )
-        certificate = replace(
-            record.report.certificate,
-            organization=organization or record.report.manifest.organization,
-            time_zone=time_zone or record.report.manifest.time_zone,
-        )
-        translations = resolve_translations(translations, certificate.questions)
-        write_certificate(certificate, certificate_directory, translations)
+        except CancelledElectionError as error:
+            questions, organization = error.certificate.questions, organization or error.certificate.organization
+            write_files = partial(write_cancellation, replace(error.certificate, organization=organization))
+            print_verdict = partial(print_cancellation, error.certificate)
+        else:
+            certificate = replace(
+                record.report.certificate,
+                organization=organization or record.report.manifest.organization,
+                time_zone=time_zone or record.report.manifest.time_zone,
+            )
+            questions, write_files = certificate.questions, partial(write_certificate, certificate)
+            print_verdict = partial(print_report, record.report)
+            if site_directory is not None:
+                election_format.write_final_data(record, final_directory)
+        translations = resolve_translations(translations, questions)
+        write_files(certificate_directory, translations)
         if site_directory is not None:
-            write_certificate(certificate, final_directory, translations)
-            election_format.write_final_data(record, final_directory)
+            write_files(final_directory, translations)
             write_record_link(record_path, record_url, final_directory)
-    print_report(record.report, is_expected=fingerprint is not None)
+    print_verdict(is_expected=fingerprint is not None)
     click.echo(f"\nCertificate: {output_directory / CERTIFICATE_PAGE_FILE}")
     if site_directory is not None:
         click.echo(f"Upload {final_path} to the page's host before the servers are stopped.")

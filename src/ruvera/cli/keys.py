@@ -99,7 +99,7 @@ def prove_result(record_path: Path, output_path: Path, allows_lost_evidence: boo
     type=EXISTING_PATH,
     help="An exported record, instead of its proof.",
 )
-@click.option("--cancelled", is_flag=True, help="Erase without a result, after a confirmation.")
+@click.option("--cancelled", is_flag=True, help="Erase without any proof, after a confirmation.")
 @_lost_evidence_option
 def erase_keys(
     key_directory: Path,
@@ -108,9 +108,9 @@ def erase_keys(
     cancelled: bool,
     allows_lost_evidence: bool,
 ) -> None:
-    """Erase this server's secret keys after the result."""
+    """Erase this server's secret keys after the result, or after `ruvera cancel`."""
     if not (proof_paths or record_paths or cancelled):
-        raise click.UsageError("pass --proof, --record or, for a cancelled election, --cancelled")
+        raise click.UsageError("pass --proof, --record or, for an election that has no record, --cancelled")
     paths = find_secret_key_files(key_directory)
     manifests = [
         *(select_proof_format(path).verify_result_proof(path) for path in proof_paths),

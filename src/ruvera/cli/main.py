@@ -14,6 +14,7 @@ from ruvera.text.control_characters import remove_control_characters
 COMMANDS = {
     "abandon": "ruvera.cli.abandon:abandon_group",
     "amend": "ruvera.cli.amend:amend_group",
+    "cancel": "ruvera.cli.cancel:cancel_group",
     "certificate": "ruvera.cli.certificate:certify_result",
     "helpdesk": "ruvera.cli.helpdesk:helpdesk_group",
     "cluster": "ruvera.cli.cluster:manage_cluster",
@@ -31,6 +32,7 @@ COMMANDS = {
     "verify": "ruvera.cli.audit:verify_election",
     "init": "ruvera.cli.server:initialize_server",
     "page": "ruvera.cli.page:page_group",
+    "postal": "ruvera.cli.postal:postal_group",
     "receipt": "ruvera.cli.receipt:show_receipt",
     "recover": "ruvera.cli.recover:recover_ledger",
     "result": "ruvera.cli.result:show_result",

@@ -17,7 +17,7 @@ from ruvera.admin.member_list import ReadOptions
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
 from ruvera.admin.postal_voters import find_listed_members, mark_postal_voters
-from ruvera.api.decision_messages import DecisionStatus, FinalOnlineTotal
+from ruvera.api.decision_messages import DecisionStatus
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.cli import approvals
 from ruvera.cli.amend import create_session
@@ -30,6 +30,7 @@ from ruvera.cli.roll import add_member_list_parameters
 from ruvera.client.api import ApiClient
 from ruvera.client.decisions import fetch_decision_status, submit_decision
 from ruvera.election import paper
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.decision_entries import PaperCounted, compute_waiver_subject, sign_decision
 from ruvera.election.files import write_new_file
 from ruvera.election.limits import MIN_SET_SIZE
@@ -145,23 +146,23 @@ def count_paper(
     """
     key = load_officer_key(officer_key_path or get_default_key_path(get_election_directory()), manifest)
     tally = load_paper_totals(totals_path, manifest)
-    # Before the marks are read: if a recovery changes them afterwards, the entry is void.
     status = query_api(manifest, None, fetch_decision_status)
-    online_total = _check_is_awaiting_paper(status)
-    if online_total is None:
+    _check_is_awaiting_paper(status)
+    if status.online_ballot_count is None:
         raise InputError("the last online ballots are still being counted; see `ruvera status`")
-    _check_paper_voters(manifest, members_path, read_options, codes, tally.ballot_count)
+    log = open_ledger_source(manifest).get_amendments()
+    _check_paper_voters(log, members_path, read_options, codes, tally.ballot_count)
     _print_totals(manifest, tally)
-    paper_status = paper.select_paper_status(tally.ballot_count, online_total.ballot_count)
+    paper_status = paper.select_paper_status(tally.ballot_count, status.online_ballot_count)
     click.echo(_EFFECTS[paper_status])
     if not is_confirmed:
         click.confirm("The totals cannot be corrected afterwards. Sign them?", abort=True)
     entry = paper.fill_paper_entry(
         manifest,
         query_api(manifest, None, ApiClient.get_election_key),
-        PaperCounted(status.recovery_digest, online_total.prefix_digest, tally.ballot_count),
+        PaperCounted(status.recovery_digest, log.digest, tally.ballot_count),
         tally.counts,
-        online_total.ballot_count,
+        status.online_ballot_count,
         SystemRandom(),
     )
     signed_entry = sign_decision(manifest.digest, key, entry)
@@ -203,8 +204,7 @@ def _is_paper_decided(status: DecisionStatus) -> bool:
     return status.paper is not None and status.paper.status is not PaperStatus.AWAITED
 
 
-def _check_is_awaiting_paper(status: DecisionStatus) -> FinalOnlineTotal | None:
-    """Return the online total if it is final, or raise InputError."""
+def _check_is_awaiting_paper(status: DecisionStatus) -> None:
     if status.cancellation_reason is not None:
         raise InputError("the election is cancelled")
     if status.paper is None:
@@ -216,17 +216,15 @@ def _check_is_awaiting_paper(status: DecisionStatus) -> FinalOnlineTotal | None:
         raise InputError("the paper ballots are already entered or waived; see `ruvera status`")
     if not status.has_grace_ended:
         raise InputError("the grace has not ended, and the close waits for paper only after it")
-    return status.online_total
 
 
 def _check_paper_voters(
-    manifest: Manifest, path: Path, options: ReadOptions, codes: CodesFile, ballot_count: int
+    log: AmendmentLog, path: Path, options: ReadOptions, codes: CodesFile, ballot_count: int
 ) -> None:
-    """Require that the ledger marks each member in `path`, so that none is counted online too.
+    """Require that `log` marks each member in `path`, so that none is counted online too.
 
-    A reissue clears a mark, and a recovery can drop one.
+    A reissue clears a mark, and a recovery can drop one. The entry signs the digest of `log`.
     """
-    log = open_ledger_source(manifest).get_amendments()
     rows = find_listed_members(path, options, codes, log)
     if unmarked := sorted(rows.keys() - log.postal_voters):
         member_ids = (repr(rows[voter].member.member_id) for voter in unmarked[:MAX_LISTED_ROWS])

@@ -35,7 +35,7 @@ _STATEMENT_REQUEST = (
 )
 
 
-def _add_member_list_parameters(command: Callable[..., None]) -> Callable[..., None]:
+def add_member_list_parameters(command: Callable[..., None]) -> Callable[..., None]:
     """Give `command` the parameters `members_path` and `read_options`."""
 
     @click.argument("members_path", metavar="FILE", type=EXISTING_FILE)
@@ -104,7 +104,7 @@ def roll_group() -> None:
 
 
 @roll_group.command("check")
-@_add_member_list_parameters
+@add_member_list_parameters
 @_create_count_option()
 @click.option("--output", "output_path", type=FILE, help="New CSV of the members as they are read.")
 @click.option(
@@ -138,7 +138,7 @@ def check_roll(
 
 
 @roll_group.command("import")
-@_add_member_list_parameters
+@add_member_list_parameters
 @_create_count_option(required=True)
 @click.option(
     "--election",

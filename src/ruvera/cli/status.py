@@ -26,6 +26,7 @@ from ruvera.cli.grace_output import format_grace_end
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.failover import UnreachableError, run_hedged
 from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.paper import PaperStatus
 from ruvera.election.percentages import compute_turnout_percentage
 from ruvera.election.rule_text import describe_quorums, format_question_prefix
 from ruvera.text.count_format import format_count
@@ -33,11 +34,19 @@ from ruvera.text.time_format import load_time_zone
 
 BLOCKED_EXIT_STATUS = 3
 _QUORUM_SEARCH_TIMEOUT_S = 5.0
+_PAPER_DESCRIPTIONS = {
+    PaperStatus.AWAITED: "the officer enters them after the grace, and the turnout omits them",
+    PaperStatus.PUBLIC: "{}, besides that turnout",
+    PaperStatus.ENCRYPTED: "{}, encrypted, besides that turnout",
+    PaperStatus.TOO_FEW: "{}, too few to be counted without online ballots",
+    PaperStatus.WAIVED: "waived by the operators, so none is counted",
+}
 _PHASE_DESCRIPTIONS = {
     None: "unknown, because this server is not ready",
     "key_generation": "not open; the election key is being generated",
     "closed": "closed; the total is not decrypted yet",
     "decrypted": "closed; `ruvera result` prints the result",
+    "cancelled": "cancelled; no ballot is counted, and there is no result",
 }
 
 
@@ -76,7 +85,7 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         closing += ", unless the officer restores an extension that the recovery dropped"
     # A server that is not ready knows no extension.
     print_line(f"Period:   {opening} to {closing if status.is_ready else 'an unknown time'}")
-    if status.is_ready and not status.has_quorum and status.phase != "decrypted":
+    if status.is_ready and not status.has_quorum and status.phase not in ("decrypted", "cancelled"):
         print_line("Stale:    without a quorum, phase, closing time and turnout may be out of date")
     if status.grace_ended_at_s is not None:
         end = format_grace_end(status.grace_ended_at_s, status.max_grace_end_s, manifest.time_zone)
@@ -94,6 +103,16 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
     if status.deposits is not None:
         _print_deposits(status.deposits, is_open=status.phase == "open")
+    if (paper := status.paper) and status.phase != "cancelled":
+        ballots = _PAPER_DESCRIPTIONS[paper.status].format(f"{paper.ballot_count:,}")
+        print_line(f"Postal:   {format_count(paper.voter_count, 'voter')}; paper ballots: {ballots}")
+    if (request := status.cancellation) and status.phase == "cancelled":
+        print_line(f"Reason:   {request.reason}")
+    elif request:
+        print_line(
+            f"Cancel:   requested, with {request.approval_count} of {manifest.quorum} required "
+            f"approvals: {request.reason}"
+        )
     if counts := [f"{count} {kind}" for kind, count in status.amendment_counts.items() if count]:
         print_line(f"Amended:  {', '.join(counts)}")
     if status.recovery_count:

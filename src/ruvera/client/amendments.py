@@ -18,14 +18,15 @@ READ_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.05
 RETRY_DELAY_S = 0.2
 FINAL_REJECTIONS: dict[str, str] = {
-    AmendmentRejection.GRACE_ENDED: "the grace has ended, so no amendment is possible",
+    AmendmentRejection.GRACE_ENDED: "the grace has ended or the election is cancelled, so no "
+    "amendment is possible",
     AmendmentRejection.NOT_LATER: "voting already closes at that time or later, and the closing "
     "time can never be brought forward",
     AmendmentRejection.NOT_NEXT_INDEX: "another member has the voter index, or the roll is full",
     AmendmentRejection.WRONG_PREDECESSOR: "the ledger has another last amendment of this member",
     AmendmentRejection.ALREADY_A_MEMBER: "the member was already added",
     AmendmentRejection.NOT_A_MEMBER: "the member was removed",
-    AmendmentRejection.ALREADY_REVOKED: "the code is already revoked",
+    AmendmentRejection.ALREADY_REVOKED: "the code is already revoked, or the member votes by post",
     AmendmentRejection.VOTER_COUNTED: "the member's ballot is already counted, and it stands",
     AmendmentRejection.VOTER_DEPOSITED: "the member has deposited a ballot, which waits to be "
     "counted and cannot be withdrawn",
@@ -33,7 +34,14 @@ FINAL_REJECTIONS: dict[str, str] = {
 
 
 class AmendmentRejectedError(RuveraError):
-    """The ledger will never accept the amendment."""
+    """The ledger will never accept the amendment. `has_voted_member`: because of a ballot."""
+
+    def __init__(self, message: str, rejection: str | None = None) -> None:
+        super().__init__(message)
+        self.has_voted_member = rejection in (
+            AmendmentRejection.VOTER_COUNTED,
+            AmendmentRejection.VOTER_DEPOSITED,
+        )
 
 
 class AmendmentSubmission:
@@ -118,7 +126,7 @@ class AmendmentSubmission:
         if code in FINAL_REJECTIONS:
             self._rejecting_servers[code].add(server_index)
             if len(self._rejecting_servers[code]) > self._log.manifest.fault_limit:
-                raise AmendmentRejectedError(FINAL_REJECTIONS[code]) from error
+                raise AmendmentRejectedError(FINAL_REJECTIONS[code], code) from error
         if code == AmendmentRejection.VOTER_RESERVED:
             return "a ballot under the present code is being counted"
         return str(error) or "the ledger did not commit it"

@@ -24,14 +24,14 @@ Reason = Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH, pattern=REASO
 
 
 class PaperCounted(Record, frozen=True, tag="paper_counted"):
-    """The officer's count of `ballot_count` paper ballots of the postal voters of `prefix_digest`.
+    """The officer's count of `ballot_count` paper ballots of the voters whom the amendments mark.
 
     `counts` has each option's count, by question. Under MIN_SET_SIZE ballots have none. They are
     `ballots` instead, and `opening` opens the sum of their remainders.
     """
 
     recovery_digest: bytes
-    prefix_digest: Bytes32
+    amendments_digest: Bytes32
     ballot_count: Index
     counts: tuple[tuple[Index, ...], ...] = ()
     ballots: Annotated[tuple[SealedBallot, ...], msgspec.Meta(max_length=MIN_SET_SIZE - 1)] = ()

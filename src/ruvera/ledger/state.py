@@ -546,8 +546,7 @@ class ElectionState:
         self.reported_digests = []
         self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
         # Clearing a fallback check could reopen a total whose root the servers have signed.
-        if not self.is_total_final:
-        if self.manifest.trustees and not self.is_online_total_final:
+        if not self.is_online_total_final:
             self.deposits.pending.clear_checks()
             for cluster_id, cluster in list(self.open_clusters.items()):
                 self._end_cluster(cluster_id, cluster.reserved_voters, is_exposing=True)

@@ -13,6 +13,7 @@ from ruvera.election.percentages import compute_vote_percentages
 from ruvera.election.question import Question
 from ruvera.election.rule_text import format_question_prefix
 from ruvera.page.certificate_text import PERCENTAGE_DECIMAL_COUNT, CertificateText
+from ruvera.page.paper_text import list_paper_messages
 from ruvera.page.result_messages import (
     build_decision_message,
     list_figure_messages,
@@ -21,7 +22,8 @@ from ruvera.page.result_messages import (
 from ruvera.page.translation import Translation, complete_translations, load_default_translations
 
 CERTIFICATE_PAGE_FILE = "certificate.html"
-_COLUMN_KEYS = ("certificate.option", "certificate.ballots", "certificate.percentage")
+_PART_KEYS = ("paper.online", "paper.paper")
+_TOTAL_KEYS = ("certificate.ballots", "certificate.percentage")
 _LABEL_KEYS = {
     "title": "certificate.title",
     "conduct_title": "certificate.conduct",
@@ -36,9 +38,17 @@ def write_certificate(
     certificate: ResultCertificate, directory: Path, translations: Sequence[Translation] = ()
 ) -> None:
     """Write certificate.json and the pages. The first of `translations` is certificate.html."""
-    default, *others = complete_translations(
-        translations or load_default_translations(certificate.questions)
-    )
+    for name, translation, navigation in list_pages(certificate.questions, translations):
+        text = CertificateText(certificate, translation, isolates_values=True)
+        (directory / name).write_text(_render_page(text, navigation), encoding="utf-8")
+    (directory / "certificate.json").write_bytes(encode_json_document(certificate))
+
+
+def list_pages(
+    questions: Sequence[Question], translations: Sequence[Translation]
+) -> list[tuple[str, Translation, str]]:
+    """Return the file name, the complete translation and the navigation's HTML of each page."""
+    default, *others = complete_translations(translations or load_default_translations(questions))
     pages = {CERTIFICATE_PAGE_FILE: default}
     pages |= {f"certificate-{item.language}.html": item for item in others}
     links = (
@@ -46,10 +56,7 @@ def write_certificate(
         for name, item in pages.items()
     )
     navigation = f"<nav>{' '.join(links)}</nav>" if others else ""
-    for name, translation in pages.items():
-        text = CertificateText(certificate, translation, isolates_values=True)
-        (directory / name).write_text(_render_page(text, navigation), encoding="utf-8")
-    (directory / "certificate.json").write_bytes(encode_json_document(certificate))
+    return [(name, translation, navigation) for name, translation in pages.items()]
 
 
 def _render_page(text: CertificateText, navigation: str) -> str:
@@ -77,6 +84,8 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         "method": text.translate("certificate.method", count=certificate.server_count),
         "manifest_digest": result.manifest_digest,
     }
+    paper_text = text.translate_messages(list_paper_messages(certificate.paper, result.ballot_count))
+    paper_counts = (certificate.paper and certificate.paper.counts) or [()] * len(headings)
     note = escape(text.translate("certificate.machine_translated"))
     template = (files("ruvera.page") / CERTIFICATE_PAGE_FILE).read_text(encoding="utf-8")
     return Template(template).substitute(
@@ -85,11 +94,12 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         translation_note=f"<p>{note}</p>" if text.translation.is_machine_translated else "",
         warning="\n".join(
             f'<p class="warning">{escape(item)}</p>'
-            for item in (*text.describe_uncounted_deposits(), *text.list_warnings())
+            for item in (paper_text, *text.describe_uncounted_deposits(), *text.list_warnings())
+            if item
         ),
         questions="\n".join(
             _render_question(text, *item)
-            for item in zip(headings, certificate.questions, result.questions, strict=True)
+            for item in zip(headings, certificate.questions, result.questions, paper_counts, strict=True)
         ),
         conduct=_render_definitions(text.describe_conduct()),
         fingerprints=_render_definitions(fingerprints),
@@ -98,7 +108,7 @@ def _render_page(text: CertificateText, navigation: str) -> str:
 
 
 def _render_question(
-    text: CertificateText, heading: str, question: Question, result: QuestionResult
+    text: CertificateText, heading: str, question: Question, result: QuestionResult, paper_counts: Sequence[int]
 ) -> str:
     arguments = question, question.get_wording(text.translation.language).options, result
     decision = text.translate_messages([build_decision_message(*arguments)])
@@ -106,19 +116,20 @@ def _render_question(
     rule = text.translate_messages(list_rule_messages(*arguments))
     if result.quorum_ballot_count:
         rule += f" {text.translate('certificate.quorum')}: {quorum}."
-    columns = "".join(f'<th scope="col">{escape(text.translate(key))}</th>' for key in _COLUMN_KEYS)
+    keys = ["certificate.option", *(_PART_KEYS if paper_counts else ()), *_TOTAL_KEYS]
+    columns = "".join(f'<th scope="col">{escape(text.translate(key))}</th>' for key in keys)
     return (
         f'<section>\n<h2 dir="auto">{escape(heading)}</h2>\n'
         f'<div class="outcome">\n<p><strong>{escape(decision)}</strong></p>\n'
         f"<p>{escape(text.translate_messages(list_figure_messages(*arguments)))}</p>\n"
         f"<p>{escape(rule)}</p>\n</div>\n"
         f"<table>\n<thead><tr>{columns}</tr></thead>\n"
-        f"<tbody>\n{_render_counts(text, *arguments)}\n</tbody>\n</table>\n</section>"
+        f"<tbody>\n{_render_counts(text, *arguments, paper_counts)}\n</tbody>\n</table>\n</section>"
     )
 
 
 def _render_counts(
-    text: CertificateText, question: Question, labels: Sequence[str], result: QuestionResult
+    text: CertificateText, question: Question, labels: Sequence[str], result: QuestionResult, paper_counts: Sequence[int]
 ) -> str:
     rules, outcome = question.rules, result.outcome
     percentages = compute_vote_percentages(rules, result, PERCENTAGE_DECIMAL_COUNT)
@@ -132,7 +143,9 @@ def _render_counts(
         if index in remark_keys:
             label += f" ({escape(text.translate(remark_keys[index]))})"
         percentage = text.format_percentage(percentages[index]) if index in percentages else ""
-        cells = f"<td>{text.format_count(count)}</td><td>{percentage}</td>"
+        parts = (count - paper_counts[index], paper_counts[index]) if paper_counts else ()
+        values = (*map(text.format_count, (*parts, count)), percentage)
+        cells = "".join(f"<td>{value}</td>" for value in values)
         rows.append(f'<tr><th scope="row">{label}</th>{cells}</tr>')
     return "\n".join(rows)
 

@@ -9,14 +9,14 @@ def list_paper_messages(report: PaperReport | None, total_ballot_count: int) -> 
     if report is None:
         return []
     if report.status is PaperStatus.WAIVED:
-        return [Message("paper.waived", {"count": report.voter_count})]
+        return [("paper.waived", {"count": report.voter_count})]
     if report.status is PaperStatus.TOO_FEW:
-        return [Message("paper.too_few", {"count": report.ballot_count})]
+        return [("paper.too_few", {"count": report.ballot_count})]
     counts: dict[str, str | int] = {
         "online": total_ballot_count - report.ballot_count,
         "paper": report.ballot_count,
         "voters": report.voter_count,
     }
-    messages = [Message("paper.parts", counts), Message("paper.unverified", {})]
+    messages: list[Message] = [("paper.parts", counts), ("paper.unverified", {})]
     is_encrypted = report.status is PaperStatus.ENCRYPTED
-    return [*messages, Message("paper.encrypted", {})] if is_encrypted else messages
+    return [*messages, ("paper.encrypted", {})] if is_encrypted else messages

@@ -195,17 +195,19 @@ class RefusalReason(Enum):
     WRONG_ELECTION = "wrong_election"
     MALFORMED_FRAME = "malformed_frame"
     WRONG_CODE = "wrong_code"
+    POSTAL = "postal"
     INVALID_BALLOT = "invalid_ballot"
     NOT_OPEN = "not_open"
     CLOSED = "closed"
     TOO_LATE = "too_late"
+    CANCELLED = "cancelled"
 
 
 class Refused(Record, frozen=True, tag="refused"):
     """A final refusal.
 
     CLOSED states that the voter is not counted and that no open cluster reserves the voter. It
-    needs `entry`, which is GraceEnded or ElectionClosed.
+    needs `entry`, which is GraceEnded or ElectionClosed. CANCELLED needs the ElectionCancelled.
     """
 
     reason: RefusalReason

@@ -63,6 +63,16 @@ _RESULTS = {
         "This voting code is not on the roll of this election, or has been replaced. "
         "This ballot is not saved.",
     ),
+    "postal": (
+        Outcome.REJECTED,
+        "This voting code is disabled, because its member is registered to vote by post. This "
+        "ballot is not saved. To vote online instead, ask the election officer for a new code.",
+    ),
+    "cancelled": (
+        Outcome.CLOSED,
+        "This election is cancelled. No ballot is counted or revealed, not even one with a "
+        "receipt. `ruvera status` and the status page show the reason.",
+    ),
     "invalid_ballot": (Outcome.REJECTED, "The ballot is invalid: its proof does not verify."),
     "wrong_election": (Outcome.REJECTED, "The server runs an election with another manifest."),
     "unsupported_version": (

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from ruvera.election.amendments import verify_extension
 from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.electorate import verify_member_keys
 from ruvera.election.entries import ElectionClosed, GraceEnded, GraceStarted, decode_entry
 from ruvera.election.manifest import Manifest
@@ -37,6 +38,12 @@ def verify_welcome(manifest: Manifest, voter_index: int, welcome: Welcome) -> fl
 def is_final_close(verified: ProvenEntry | None) -> bool:
     """Return whether the entry `verified` closes the election. Until then, sets count deposits."""
     return verified is not None and isinstance(decode_entry(verified.payload), ElectionClosed)
+
+
+def verify_cancellation(manifest: Manifest, proven: ProvenEntry | None) -> None:
+    """Require that `proven` cancels the election. No recovery reverses that entry."""
+    if proven is None or not isinstance(verify_proven_entry(manifest, proven), ElectionCancelled):
+        raise VerificationError("unproven refusal: no ledger entry cancels the election")
 
 
 def verify_period(

@@ -6,7 +6,6 @@ from ruvera.api.decision_messages import (
     DECISIONS_PATH,
     MAX_DECISION_BYTES,
     DecisionStatus,
-    FinalOnlineTotal,
 )
 from ruvera.election.decision_entries import DecisionEntry
 from ruvera.election.entries import Rejection, encode_entry
@@ -63,9 +62,7 @@ class DecisionHandlers:
 
 
 def _build_status(state: ElectionState) -> DecisionStatus:
-    decisions, online_total = state.decisions, None
-    if state.is_online_total_final and state.phase is not Phase.CANCELLED:
-        online_total = FinalOnlineTotal(state.ballot_count, state.prefix_digest)
+    decisions = state.decisions
     return DecisionStatus(
         is_open=state.phase is Phase.OPEN,
         has_grace_ended=state.grace_ended_index is not None,
@@ -76,5 +73,5 @@ def _build_status(state: ElectionState) -> DecisionStatus:
         cancellation_reason=state.cancellation_reason,
         paper=state.report_paper(),
         waivers=tuple(sorted(decisions.waivers)),
-        online_total=online_total,
+        online_ballot_count=state.ballot_count if state.is_online_total_final else None,
     )

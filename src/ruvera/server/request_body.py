@@ -40,8 +40,14 @@ async def read_json_body(request: web.Request, body_type: type[T], max_bytes: in
     verify_content_length(request, max_bytes)
     try:
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return msgspec.json.decode(await request.read(), type=body_type)
+            return decode_json_body(await request.read(), body_type)
     except (TimeoutError, ConnectionError) as error:
         raise ApiError(400, "bad_request", "the request body is incomplete") from error
+
+
+def decode_json_body(body: bytes, body_type: type[T]) -> T:
+    """Return the value in `body`, or raise ApiError."""
+    try:
+        return msgspec.json.decode(body, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise ApiError(400, "bad_request", f"malformed request body: {error}") from error

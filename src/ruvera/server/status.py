@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ruvera.api.responses import (
     MIN_REFRESH_INTERVAL_S,
     ROLLBACK_CODE,
+    CancellationStatus,
     Condition,
     RegionStatus,
     ServerStatus,
@@ -93,6 +94,7 @@ class StatusBuilder:
 
     def _add_ledger_fields(self, status: StatusResponse) -> StatusResponse:
         state, clock = self._context.state, self._node.clock
+        request, approval_count = state.decisions.request, len(state.decisions.approvers)
         return replace(
             status,
             closes_at_s=state.closes_at_s,
@@ -108,6 +110,8 @@ class StatusBuilder:
             rollback_count=len(state.rollbacks),
             deposits=build_deposit_status(state),
             awaited_key_trustees=list_awaited_key_trustees(state),
+            paper=state.report_paper(),
+            cancellation=CancellationStatus(request.reason, approval_count) if request else None,
             phase=state.phase.value,
             ballot_count=state.ballot_count,
             ledger_size=self._context.replica.committed_size,
@@ -173,6 +177,8 @@ class StatusBuilder:
             return ROLLBACK_CODE, manifest.quorum
         if self._context.state.unconfirmed_recovery is not None:
             return "awaiting_officer", None
+        if self._context.state.is_awaiting_paper and self._context.state.is_online_total_final:
+            return "awaiting_paper", None
         match self._context.state.phase:
             case Phase.KEY_GENERATION:
                 return "key_generation", max(compute_opening_quorum(manifest), manifest.quorum)
@@ -184,7 +190,7 @@ class StatusBuilder:
     def _find_warnings(self, servers: list[ServerStatus]) -> Iterator[Condition]:
         quorum = self._context.manifest.quorum
         live_count = sum(server.is_live for server in servers)
-        if 0 < live_count <= quorum and self._context.state.phase is not Phase.DECRYPTED:
+        if 0 < live_count <= quorum and not self._context.state.is_finished:
             message = f"{live_count} servers are live and {quorum} are required, so restart none"
             yield Condition("no_margin", message, quorum)
         if live_count and (uncertainty_s := self._node.clock.get_uncertainty_s()):

@@ -1,7 +1,7 @@
 /** Answers that more servers give than may be malicious. */
 
 import type { Manifest, Server } from "../election/manifest.ts";
-import { Result } from "./api-types.ts";
+import { DecisionStatus, Result } from "./api-types.ts";
 import { fetchResource } from "./api.ts";
 import { ServerRotation, UnreachableError } from "./failover.ts";
 
@@ -28,6 +28,18 @@ export async function fetchAgreedValue<T>(
     remainingServers = remainingServers.filter((item) => item !== server);
     if (remainingServers.length === 0) throw new UnreachableError("the servers' answers differ");
   }
+}
+
+/** Returns the agreed reason of the cancellation, or null if the election is not cancelled. */
+export async function fetchAgreedCancellation(manifest: Manifest, signal: AbortSignal): Promise<string | null> {
+  const status = await fetchAgreedValue(
+    manifest,
+    (server, requestSignal) =>
+      fetchResource(server, "/v1/decisions", DecisionStatus, requestSignal, manifest.digest),
+    JSON.stringify,
+    signal,
+  );
+  return status?.cancellation_reason ?? null;
 }
 
 /** Returns the agreed result, or null if there is none. */

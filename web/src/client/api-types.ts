@@ -17,6 +17,13 @@ const Region = z.object({
 });
 export type Region = z.output<typeof Region>;
 
+const Paper = z.object({
+  status: z.enum(["awaited", "public", "encrypted", "too_few", "waived"]),
+  voter_count: Index,
+  ballot_count: Index,
+});
+export type Paper = z.output<typeof Paper>;
+
 /** The fields that /v1/status and the certificate share. */
 const Conduct = z.object({
   closes_at_s: z.number(),
@@ -25,6 +32,7 @@ const Conduct = z.object({
   grace_ballot_count: z.nullable(Index),
   is_officer_waived: z.boolean(),
   amendment_counts: z.record(z.string(), Index),
+  paper: z.nullish(Paper),
 });
 export type Conduct = z.output<typeof Conduct>;
 
@@ -38,7 +46,7 @@ export type Deposits = z.output<typeof Deposits>;
 export const Status = z.extend(Conduct, {
   manifest_digest: z.string(),
   election_time_s: z.number(),
-  phase: z.nullable(z.enum(["key_generation", "open", "closed", "decrypted"])),
+  phase: z.nullable(z.enum(["key_generation", "open", "closed", "decrypted", "cancelled"])),
   period: z.nullable(z.enum(["before_opening", "open", "grace", "closed"])),
   remaining_grace_s: z.nullable(z.number()),
   electorate_size: z.nullable(Index),
@@ -84,6 +92,8 @@ export type QuestionResult = z.output<typeof QuestionResult>;
 export const Result = z.object({
   // The certificate lists the rollbacks beside its result.
   rollback_count: z.optional(Index),
+  paper: z.nullish(Paper),
+  ballot_count: Index,
   manifest_digest: z.string(),
   member_count: Index,
   questions: z.array(QuestionResult),
@@ -96,3 +106,11 @@ export const Certificate = z.extend(Conduct, {
   rollbacks: z.array(z.unknown()),
 });
 export type Certificate = z.output<typeof Certificate>;
+
+export const DecisionStatus = z.object({ cancellation_reason: z.nullable(z.string()) });
+
+export const CancellationCertificate = z.object({
+  manifest_digest: z.string(),
+  cancellation_reason: z.string(),
+});
+export type CancellationCertificate = z.output<typeof CancellationCertificate>;

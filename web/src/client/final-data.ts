@@ -4,7 +4,7 @@ import * as z from "zod/mini";
 import { bytesToHex } from "../bytes.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { decodeJson } from "../serialization.ts";
-import { Certificate } from "./api-types.ts";
+import { CancellationCertificate, Certificate } from "./api-types.ts";
 
 const FETCH_TIMEOUT_MS = 20_000;
 
@@ -30,9 +30,11 @@ export async function fetchRecordUrl(siteUrl: string): Promise<string> {
 }
 
 /** Throws unless the site has the certificate of the election of `manifest`. */
-export async function fetchCertificate(manifest: Manifest, siteUrl: string): Promise<Certificate> {
-  const certificate = await fetchFinalFile(siteUrl, "certificate", Certificate);
-  if (certificate.result.manifest_digest !== bytesToHex(manifest.digest)) {
+export async function fetchCertificate(manifest: Manifest, siteUrl: string): Promise<Certificate | CancellationCertificate> {
+  const schema = z.union([Certificate, CancellationCertificate]);
+  const certificate = await fetchFinalFile(siteUrl, "certificate", schema);
+  const { manifest_digest } = "result" in certificate ? certificate.result : certificate;
+  if (manifest_digest !== bytesToHex(manifest.digest)) {
     throw new Error("the site's final files belong to another election");
   }
   return certificate;

@@ -29,6 +29,9 @@ export async function fetchFinalStatus(
   { voterIndex, signingKey }: Credential,
 ): Promise<BallotStatus> {
   const certificate = await fetchCertificate(manifest, siteUrl);
+  if (!("result" in certificate)) {
+    return { period: "closed", closesAtS: manifest.closesAtS, receipt: null, refusal: "cancelled" };
+  }
   const status = { period: "closed", closesAtS: certificate.closes_at_s, receipt: null } as const;
   const voter = await fetchVoter(manifest, siteUrl, certificate, voterIndex);
   if (!voter || !equalBytes(voter.publicKey, signingKey.publicKey)) {
@@ -44,6 +47,7 @@ export async function fetchFinalReceipt(
   voterIndex: number,
 ): Promise<Receipt | null> {
   const certificate = await fetchCertificate(manifest, siteUrl);
+  if (!("result" in certificate)) return null;
   return (await fetchVoter(manifest, siteUrl, certificate, voterIndex))?.receipt ?? null;
 }
 

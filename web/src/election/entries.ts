@@ -49,6 +49,7 @@ const Entry = z.union([
   defineRecordPrefix({ tag: z.literal("grace_started"), closesAtMs: z.int() }),
   defineRecordPrefix({ tag: z.literal("grace_ended") }),
   defineRecordPrefix({ tag: z.literal("election_closed") }),
+  defineRecordPrefix({ tag: z.literal("election_cancelled") }),
 ]);
 export type Entry = z.output<typeof Entry>;
 

@@ -87,6 +87,8 @@ const RefusalReason = z.enum([
   "wrong_election",
   "malformed_frame",
   "wrong_code",
+  "postal",
+  "cancelled",
   "invalid_ballot",
   "not_open",
   "closed",

@@ -38,6 +38,13 @@ export function isFinalClose(verified: ProvenEntry | null): boolean {
   return verified !== null && decodeEntry(verified.payload).tag === "election_closed";
 }
 
+/** Requires that `proven` cancels the election. No recovery reverses that entry. */
+export async function verifyCancellation(manifest: Manifest, proven: ProvenEntry | null): Promise<void> {
+  if (!proven || (await verifyProvenEntry(manifest, proven)).tag !== "election_cancelled") {
+    throw new VerificationError("unproven refusal: no ledger entry cancels the election");
+  }
+}
+
 /** Returns the period that the entry `proven` begins, unless `closesAtS` supersedes it. */
 export async function verifyPeriod(
   manifest: Manifest,

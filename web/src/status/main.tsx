@@ -4,6 +4,7 @@ import { manifest } from "../ui/site.ts";
 import { formatTime, translate } from "../ui/translation.ts";
 import { ConductCard } from "./conduct-card.tsx";
 import { DepositsCard } from "./deposits-card.tsx";
+import { PaperCard } from "./paper-card.tsx";
 import { ResultCard } from "./result-card.tsx";
 import { ServersCard } from "./servers-card.tsx";
 import { fetchFullSnapshot, getElectionState, type Snapshot } from "./snapshot.ts";
@@ -34,6 +35,7 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
   return (
     <>
       {result && <ResultCard result={result} server={live?.server} />}
+      <PaperCard paper={result?.paper ?? conduct.paper} totalCount={result?.ballot_count} />
       {turnout && (
         <TurnoutCard
           turnout={turnout}

@@ -1,7 +1,7 @@
 /** The state of the election, from the site's final files or, but for the result, one server. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { fetchAgreedResult } from "../client/agreement.ts";
+import { fetchAgreedCancellation, fetchAgreedResult } from "../client/agreement.ts";
 import { type Conduct, type Result, Status, Turnout } from "../client/api-types.ts";
 import { fetchResource } from "../client/api.ts";
 import { fetchCertificate, fetchFinalFile } from "../client/final-data.ts";
@@ -21,14 +21,17 @@ export interface Snapshot {
   rollbackCount: number;
   turnout: Turnout | null;
   result: Result | null;
+  /** Set only from the final files, or once enough servers agree on it. */
+  cancellationReason?: string | null;
 }
 
 export type ElectionState = ReturnType<typeof getElectionState>;
 
-export function getElectionState({ live, result }: Snapshot) {
+export function getElectionState({ live, result, cancellationReason }: Snapshot) {
+  if (cancellationReason) return "cancelled";
   if (!live || result) return "final";
   const { phase, period, has_quorum } = live.status;
-  if (phase === null) return "unavailable";
+  if (phase === null || phase === "cancelled") return "unavailable";
   if (phase === "key_generation") return "preparing";
   if (phase === "decrypted") return "unconfirmed";
   if (isAwaitingOfficer(live.status) || isRolledBack(live.status)) return "paused";
@@ -62,6 +65,7 @@ export function isCurrent({ live }: Snapshot): boolean {
 export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
   try {
     const conduct = await fetchCertificate(manifest, siteUrl);
+    if (!("result" in conduct)) return createCancelledSnapshot(conduct.cancellation_reason);
     const turnout = await fetchFinalFile(siteUrl, "turnout", Turnout);
     const { result, recoveries, rollbacks } = conduct;
     const counts = { recoveryCount: recoveries.length, rollbackCount: rollbacks.length };
@@ -70,6 +74,18 @@ export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
     console.info("The final files are unavailable:", error);
     return null;
   }
+}
+
+function createCancelledSnapshot(cancellationReason: string): Snapshot {
+  const conduct = {
+    closes_at_s: manifest.closesAtS,
+    grace_ended_at_s: null,
+    grace_ballot_count: null,
+    is_officer_waived: false,
+    amendment_counts: {},
+  };
+  const counts = { recoveryCount: 0, rollbackCount: 0 };
+  return { live: null, conduct, ...counts, turnout: null, result: null, cancellationReason };
 }
 
 /** Returns when the grace ends if the ledger stays available. */
@@ -130,8 +146,13 @@ export async function fetchFullSnapshot(
   const snapshot = createSnapshot(response);
   // One server must not be able to withhold the result for good.
   if (Date.now() >= 1000 * manifest.closesAtS) search.forgetServer();
-  if (response.status.phase !== "decrypted") return snapshot;
   const timeout = AbortSignal.timeout(RESULT_TIMEOUT_MS);
+  if (response.status.phase === "cancelled") {
+    search.forgetServer();
+    const reason = await fetchAgreedCancellation(manifest, timeout).catch(() => null);
+    return reason ? createCancelledSnapshot(reason) : snapshot;
+  }
+  if (response.status.phase !== "decrypted") return snapshot;
   const result = await fetchAgreedResult(manifest, timeout).catch(() => null);
   // This server may have lied about the phase.
   if (!result) search.forgetServer();

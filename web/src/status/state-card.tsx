@@ -23,6 +23,7 @@ const STATE_TONES: Partial<Record<PageState, Tone>> = {
   unavailable: "warning",
   paused: "warning",
   unconfirmed: "warning",
+  cancelled: "warning",
   open: "success",
 };
 
@@ -50,7 +51,7 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
         <p role="status" class={`state ${STATE_TONES[state] ?? "neutral"}`}>
           {translate(`status.${state}`)}
         </p>
-        {state !== "loading" && (
+        {state !== "loading" && state !== "cancelled" && (
           <p class="hint">
             {translate(isPeriodUnknown ? "status.period_unknown" : "status.period", period)}
           </p>
@@ -60,6 +61,16 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
         <Notice tone="warning" icon={state === "grace" ? "clock" : "warning"}>
           {advice}
         </Notice>
+      )}
+      {snapshot?.cancellationReason && (
+        <>
+          <Notice tone="warning" icon="warning">
+            {translate("cancellation.text")}
+          </Notice>
+          <p>
+            {translate("cancellation.reason")} <bdi>{snapshot.cancellationReason}</bdi>
+          </p>
+        </>
       )}
       {isStale && !failure && <p class="hint">{translate("status.stale_text")}</p>}
       {failure && (
@@ -96,6 +107,7 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
     case "preparing":
       return translate("advice.preparing");
     case "counting":
+      if (status.paper?.status === "awaited") return translate("advice.paper");
       return isBlocked ? translate("advice.counting") : null;
     case "grace":
       if (status.remaining_grace_s === 0) return null;

@@ -11,6 +11,8 @@ const MESSAGE_GROUPS = {
   ended: "ended",
   too_late: "too_late",
   revoked: "revoked",
+  postal: "postal",
+  cancelled: "cancelled",
   dropped: "dropped",
   storage: "storage",
   unsupported: "unsupported",
@@ -36,14 +38,14 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const icon = isOver || group === "not_open" ? "clock" : "warning";
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
-  const isFinal = group === "revoked" || (group === "dropped" && period === "closed");
+  const isFinal = group === "revoked" || group === "postal" || (group === "dropped" && period === "closed");
   const textKey =
     group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (
     <Screen badge={{ tone: "warning", icon }} title={title}>
       <p>{translate(textKey, { time, reason })}</p>
       {group === "ended" && <p>{translate("failure.ended.deposit")}</p>}
-      {isOver ? (
+      {isOver || group === "cancelled" ? (
         <a class="button primary" href={`status.html${location.search}`}>
           {translate("failure.view_status")}
         </a>

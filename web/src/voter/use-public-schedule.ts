@@ -66,6 +66,7 @@ export function usePublicSchedule(
 
 /** Returns whether `view` follows the schedule. A queued device must not add to the overload. */
 export function isScheduleShown(view: SessionState["view"]): boolean {
+  if (view.kind === "failure" && view.reason === "cancelled") return false;
   return !("receipt" in view) && !(view.kind === "casting" && view.waitReason === "queued");
 }
 

@@ -9,6 +9,7 @@ from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.helpdesk import NonVoterFilter
 from ruvera.api.officer_responses import PastRecovery
 from ruvera.client.api import ApiClient
+from ruvera.client.decisions import fetch_decision_status
 from ruvera.client.electorate_queries import fetch_amendments, fetch_voted_flags
 from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election.amendments import AmendmentLog
@@ -48,6 +49,8 @@ class LedgerView:
         if self.recoveries is None:
             await self._fetch_initial_amendments(api)
         if self._flags_time_s < time.monotonic() - MAX_FLAGS_AGE_S:
+            if (await fetch_decision_status(api)).cancellation_reason is not None:
+                raise RuveraError("the election is cancelled")
             self.voted_flags = await fetch_voted_flags(api, self.log.index_count)
             self._flags_time_s = time.monotonic()
         start_time_s = time.monotonic()

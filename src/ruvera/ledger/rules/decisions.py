@@ -21,7 +21,8 @@ def judge_paper_counted(state: ElectionState, entry: PaperCounted) -> Verdict:
     # The form depends on the number of online ballots, so that must be final.
     if not (state.is_awaiting_paper and state.is_online_total_final and state.election_key):
         return Verdict(Rejection.WRONG_PHASE)
-    if (entry.recovery_digest, entry.prefix_digest) != (state.recovery_digest, state.prefix_digest):
+    digests = (state.recovery_digest, state.amendments.digest)
+    if (entry.recovery_digest, entry.amendments_digest) != digests:
         return Verdict(Rejection.WRONG_PREFIX)
     _verify_officer_signature(state, entry)
     if entry.ballot_count > len(state.amendments.postal_voters):

@@ -117,7 +117,7 @@ def judge_set_restored(state: ElectionState, entry: SetRestored) -> Verdict:
 def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejection | None:
     """Return why `state` cannot have the set of `entry`. Pending deposits are no obstacle."""
     deposits, amendments = state.deposits, state.amendments
-    if state.is_total_final or deposits.is_abandoned:
+    if state.is_online_total_final or deposits.is_abandoned:
         return Rejection.WRONG_PHASE
     for item in entry.deposits:
         voter = item.voter_index

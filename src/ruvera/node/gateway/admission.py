@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
-from ruvera.ledger.state import ElectionState
+from ruvera.ledger.state import ElectionState, Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
@@ -53,7 +53,12 @@ def get_final_index(state: ElectionState, voter_index: int) -> int | None:
 
 
 def build_refusal(context: NodeContext, reason: RefusalReason, voter_index: int) -> Refused:
-    """Return the frame for `reason`, with proof that voting is over if it is."""
+    """Return the frame for `reason`, or for a more specific one, with proof if voting is over."""
+    state = context.state
+    if state.phase is Phase.CANCELLED and state.closed_index and context.replica.is_ready:
+        return Refused(RefusalReason.CANCELLED, context.replica.prove_entry(state.closed_index))
+    if reason is RefusalReason.WRONG_CODE and voter_index in state.amendments.postal_voters:
+        reason = RefusalReason.POSTAL
     index = get_final_index(context.state, voter_index) if context.replica.is_ready else None
     return Refused(reason, None if index is None else context.replica.prove_entry(index))
 
@@ -75,11 +80,13 @@ def are_amendments_final(context: NodeContext, clock: ElectionClock) -> bool:
 
 
 def _verify_election(context: NodeContext, frame: Open | Hello) -> None:
-    """Verify that `frame` is for this protocol version and this election."""
+    """Verify that `frame` is for this protocol version and this election, which still runs."""
     if frame.version != PROTOCOL_VERSION:
         raise RefusalError(RefusalReason.UNSUPPORTED_VERSION)
     if frame.manifest_digest != context.manifest.digest:
         raise RefusalError(RefusalReason.WRONG_ELECTION)
+    if context.state.phase is Phase.CANCELLED:
+        raise RefusalError(RefusalReason.CANCELLED) if context.replica.is_ready else UndecidedError
 
 
 def _verify_amendments_are_complete(context: NodeContext) -> None:
