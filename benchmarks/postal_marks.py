@@ -49,7 +49,9 @@ def run_benchmark(member_count: int, mark_count: int, seed: int) -> None:
         run_command(f"roll import members.csv {OPTIONS} --expected-count {member_count}")
         question = 'question = "Merge?"\noptions = ["Yes", "No"]\nmotion_option = "Yes"\n'
         with run_election(run_command, question) as manifest:
-            time_command(f"{mark_count:,} marks", f"postal mark postal.csv {OPTIONS} --output online.csv")
+            time_command(
+                f"{mark_count:,} marks", f"postal mark postal.csv {OPTIONS} --output online.csv"
+            )
             wait_for_all_servers(manifest, lambda status: status.paper.voter_count == mark_count)
             member_id = rows[0].decode().partition(",")[0]
             time_command("One reissue afterwards", f"amend reissue {member_id} {OPTIONS}")

@@ -129,7 +129,12 @@ def test_twelve_online_and_six_postal_voters_reach_a_quorum_of_fifteen(run_comma
         assert 'The motion passed: "Yes" has 14 of 18 votes' in text
     for text in (output, page):
         assert "Online ballots: 12. Paper ballots: 6" in text and "The paper part rests on" in text
-    assert certificate["paper"] == {"status": "encrypted", "voter_count": 7, "ballot_count": 6, "counts": []}
+    assert certificate["paper"] == {
+        "status": "encrypted",
+        "voter_count": 7,
+        "ballot_count": 6,
+        "counts": [],
+    }
 
 
 def test_certificate_shows_both_parts_of_ten_paper_ballots(run_command, manifest):
@@ -139,7 +144,10 @@ def test_certificate_shows_both_parts_of_ten_paper_ballots(run_command, manifest
     wait_for_all_servers(manifest, lambda status: status.ballot_count == 10)
     write_members("paper.csv", range(20, 30))
     write_totals(3, 7)
-    assert "1 of 4 required" in run_command(f"postal waive {ELECTION} --keys test-keys/s4 --yes").stdout
+    assert (
+        "1 of 4 required"
+        in run_command(f"postal waive {ELECTION} --keys test-keys/s4 --yes").stdout
+    )
     run_command(COUNT_COMMAND)
     wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
     output, _, page = certify_election(run_command)
@@ -150,8 +158,14 @@ def test_certificate_shows_both_parts_of_ten_paper_ballots(run_command, manifest
 def test_certificate_says_that_the_operators_waived_the_paper_ballots(run_command, manifest):
     mark_members(run_command, [20])
     end_grace(manifest)
-    assert "can no longer be cancelled" in run_command(f"cancel request {ELECTION} --reason x", 1).stderr
-    assert "closes without" in run_command(f"postal waive {ELECTION} {QUORUM_KEYS}", stdin="y\n").stdout
+    assert (
+        "can no longer be cancelled"
+        in run_command(f"cancel request {ELECTION} --reason x", 1).stderr
+    )
+    assert (
+        "closes without"
+        in run_command(f"postal waive {ELECTION} {QUORUM_KEYS}", stdin="y\n").stdout
+    )
     wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
     output, _, page = certify_election(run_command)
     assert all("closed the election without the paper ballots" in text for text in (output, page))
@@ -165,7 +179,10 @@ def test_cancelled_election_is_certified_and_its_keys_are_erased(run_command, ma
     run_command(f"cancel request {ELECTION} --reason Mistake")
     assert "1 of the 4 required" in run_command(approve_command).stdout
     run_command(f"cancel withdraw {ELECTION}")
-    assert "0 of the 4 required" in run_command(f"cancel request {ELECTION} --reason '{REASON}'").stdout
+    assert (
+        "0 of the 4 required"
+        in run_command(f"cancel request {ELECTION} --reason '{REASON}'").stdout
+    )
     output = run_command(f"cancel approve {ELECTION} {QUORUM_KEYS}", stdin="y\n").stdout
     assert REASON in output and "is approved" in output
     wait_for_all_servers(manifest, lambda status: status.phase == "cancelled")
@@ -186,4 +203,7 @@ def test_cancelled_election_is_certified_and_its_keys_are_erased(run_command, ma
     run_command("keys prove-result --record record --output proof.json")
     assert "Erased" in run_command("keys erase --keys test-keys/s0 --proof proof.json").stdout
     assert "Erased" in run_command("keys erase --keys test-keys/s1 --record record").stdout
-    assert "Erased" in run_command("trustee erase-keys --keys test-keys/anna --proof proof.json").stdout
+    assert (
+        "Erased"
+        in run_command("trustee erase-keys --keys test-keys/anna --proof proof.json").stdout
+    )

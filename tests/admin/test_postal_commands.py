@@ -84,7 +84,10 @@ def test_template_with_any_labels_is_read_back(tmp_path):
         ('[question.1]\n"option 0" = 2\n"option 1" = 2\n"option 2" = 1', "selects 2 to 2 distinct"),
         ('[question.1]\n"option 0" = 4\n"option 1" = 1\n"option 2" = 1', "3 valid ballots cannot"),
         ('[question.1]\n"option 0" = 3\n"option 1" = 3', "has the options"),
-        ('[question.1]\n"option 0" = 3\n"option 1" = 3\n"option 2" = 0\n"Option 2" = 0', "has the options"),
+        (
+            '[question.1]\n"option 0" = 3\n"option 1" = 3\n"option 2" = 0\n"Option 2" = 0',
+            "has the options",
+        ),
         ('[question.1]\n"option 0" = 1.000', "Expected `int`, got `float`"),
         ('[question.2]\n"option 0" = 3', "has the questions"),
     ],

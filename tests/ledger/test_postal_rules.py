@@ -3,11 +3,12 @@
 from copy import copy
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.api.decision_messages import MAX_DECISION_BYTES
+from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.amendments import MAX_MARKS_PER_AMENDMENT, AmendmentKind, resign_amendment
 from ruvera.election.ballot_layout import validate_answer
 from ruvera.election.entries import ElectionClosed, encode_entry
@@ -23,7 +24,6 @@ from tests.support.decisions import (
 from tests.support.elections import OFFICER_KEY, create_test_election
 from tests.support.ledgers import open_ledger
 from tests.support.questions import BALLOTS, count_answers, generate_answers
-import msgspec
 
 POSTAL_VOTERS = range(20, 32)
 
@@ -109,7 +109,9 @@ def test_election_whose_marks_are_all_cleared_closes_without_paper():
         (0, (2, 7), "too_few", (0, 0)),
     ],
 )
-def test_no_sum_of_under_ten_ballots_is_revealed(online_count, paper_counts, status, expected_counts):
+def test_no_sum_of_under_ten_ballots_is_revealed(
+    online_count, paper_counts, status, expected_counts
+):
     ledger = create_ledger(online_count)
     entry = create_paper_entry(ledger.state, sum(paper_counts), (paper_counts,))
     assert ledger.append_entry(entry).rejection == "wrong_phase"
@@ -129,7 +131,10 @@ def test_invalid_paper_entries_are_rejected():
     ledger = create_ledger()
     ledger.end_grace()
     state = ledger.state
-    public, encrypted = create_paper_entry(state, 10, ((3, 7),)), create_paper_entry(state, 2, ((1, 1),))
+    public, encrypted = (
+        create_paper_entry(state, 10, ((3, 7),)),
+        create_paper_entry(state, 2, ((1, 1),)),
+    )
     other = create_paper_entry(state, 2, ((0, 2),), seed=1)
     forged_ballot = replace(encrypted.ballots[1], sealed_pad=other.ballots[1].sealed_pad)
     cases = [
@@ -156,7 +161,10 @@ def test_paper_ballots_wait_for_the_last_cluster():
     ledger = create_ledger(0)
     cluster_id = ledger.open_cluster(range(10))
     ledger.end_grace()
-    assert ledger.append_entry(create_paper_entry(ledger.state, 1, ((1, 0),))).rejection == "wrong_phase"
+    assert (
+        ledger.append_entry(create_paper_entry(ledger.state, 1, ((1, 0),))).rejection
+        == "wrong_phase"
+    )
     assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10))).is_accepted
     assert ledger.append_entry(create_paper_entry(ledger.state, 1, ((1, 0),))).is_accepted
 
@@ -167,7 +175,10 @@ def test_any_possible_totals_split_into_valid_answers(name):
     for ballot_count in [*range(1, 10)] * 20:
         answers = [generate_answers(questions, rng) for _ in range(ballot_count)]
         for question, counts in zip(questions, count_answers(questions, answers), strict=True):
-            ballots = [[validate_answer(question, item)] for item in distribute_counts(question, counts, ballot_count)]
+            ballots = [
+                [validate_answer(question, item)]
+                for item in distribute_counts(question, counts, ballot_count)
+            ]
             assert (len(ballots), *count_answers((question,), ballots)) == (ballot_count, counts)
 
 

@@ -33,7 +33,9 @@ def submit_entries(election, *entries):
 
 def approve_decision(election, server_count=None):
     servers = range(server_count or election.manifest.quorum)
-    submit_entries(election, *create_approvals(election.configuration, election.get_state(), servers))
+    submit_entries(
+        election, *create_approvals(election.configuration, election.get_state(), servers)
+    )
 
 
 def wait_for_phase(election, phase, timeout_s=60):
@@ -165,7 +167,9 @@ def test_cancellation_under_load_tells_every_voter_and_decrypts_nothing(seed):
         assert state.size == size and not state.open_clusters and not state.decryption_shares
         assert not election.deposits.has_stored_shares()
         assert not any(node.describe_blockers() for node in election.list_honest_nodes())
-        roots = {(store.record.root, store.record.decrypted_root) for store in election.closing_stores}
+        roots = {
+            (store.record.root, store.record.decrypted_root) for store in election.closing_stores
+        }
         assert roots == {(compute_cancellation_root(REASON), None)}
 
 

@@ -49,7 +49,9 @@ def load_paper_totals(path: Path, manifest: Manifest) -> Tally:
     return Tally(document.ballots, tuple(counts))
 
 
-def _read_counts(question: Question, table: Mapping[str, int], ballot_count: int) -> tuple[int, ...]:
+def _read_counts(
+    question: Question, table: Mapping[str, int], ballot_count: int
+) -> tuple[int, ...]:
     counts_by_label = {normalize_label(label): count for label, count in table.items()}
     labels = list(map(normalize_label, question.options))
     if len(table) != len(labels) or counts_by_label.keys() != set(labels):

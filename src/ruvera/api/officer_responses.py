@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from ruvera.election.amendments import Amended
+from ruvera.election.amendments import AnyAmendment
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.serialization import Bytes32, Signature
 
@@ -16,7 +16,7 @@ ABANDONMENT_PATH = "/v1/abandonment"
 class AmendmentPage(Struct, frozen=True):
     """GET /v1/amendments. `last_entry` proves the commit of the page's last amendment."""
 
-    amendments: list[Amended]
+    amendments: list[AnyAmendment]
     total_count: int
     last_entry: ProvenEntry | None
 

@@ -18,6 +18,7 @@ CHECKPOINT_REPORT_PATH = "/v1/checkpoints"
 # The JSON of a checkpoint with the signatures of 1,000 servers.
 MAX_CHECKPOINT_BYTES = 88 * 2**10
 CANCELLED_CODE = "cancelled"
+CANCELLED_MESSAGE = "the election is cancelled, so no ballot is counted and there is no result"
 ROLLBACK_CODE = "rollback"
 ROLLBACK_MESSAGE = (
     "the servers have lost committed entries, which may include receipted ballots. Voting and the "

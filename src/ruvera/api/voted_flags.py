@@ -11,6 +11,6 @@ def compute_voted_flags(state: ElectionState, voter_indexes: range) -> bytes:
     flags = bytearray([state.get_receipt_index(voter) is not None for voter in voters])
     if deposits.uncounted_count:
         for voter in filter(deposits.has_uncounted_deposit, voters):
-            is_waiting = state.has_deposit(voter) and not state.is_total_final
+            is_waiting = state.has_deposit(voter) and not state.is_online_total_final
             flags[voter - start] = VotedFlag.DEPOSITED if is_waiting else VotedFlag.UNCOUNTED
     return bytes(flags)

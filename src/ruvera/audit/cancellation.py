@@ -2,6 +2,7 @@
 
 import msgspec
 
+from ruvera.api.responses import CANCELLED_MESSAGE
 from ruvera.audit.certificate import CERTIFICATE_VERSION
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.election.question import Question
@@ -30,9 +31,7 @@ class CancelledElectionError(VerificationError):
     """A record has no result, because it proves `certificate`. Every check has passed."""
 
     def __init__(self, certificate: CancellationCertificate) -> None:
-        super().__init__(
-            f"the election was cancelled, so it has no result: {certificate.cancellation_reason}"
-        )
+        super().__init__(f"{CANCELLED_MESSAGE}: {certificate.cancellation_reason}")
         self.certificate = certificate
 
 

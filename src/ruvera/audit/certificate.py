@@ -6,8 +6,9 @@ from typing import Any
 import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog
+from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, PostalMarked
 from ruvera.election.operators import OperatorPowers, compute_operator_powers
+from ruvera.election.paper import PaperReport
 from ruvera.election.question import Question
 from ruvera.election.result import ElectionResult
 from ruvera.ledger.deposits import UncountedReason
@@ -25,14 +26,18 @@ _AMENDMENT_LABELS = {
 }
 
 
-class CertifiedAmendment(msgspec.Struct, frozen=True):
-    """One amendment. An extension has `closes_at_s`, and every other kind has `voter_index`."""
+class CertifiedAmendment(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One amendment. An extension has `closes_at_s`, and the other kinds have `voter_index`.
+
+    Postal marks have `voter_count` instead. Their ledger entry lists the voters.
+    """
 
     sequence: int
     ledger_index: int
     kind: AmendmentKind
     voter_index: int | None
     closes_at_s: int | None
+    voter_count: int | None = None
 
 
 class CertifiedOutage(msgspec.Struct, frozen=True):
@@ -107,6 +112,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     trustee_threshold: int = 0
     set_ballot_count: int = 0
     uncounted_deposits: list[CertifiedDeposit] = []
+    paper: PaperReport | None = None
     endorsing_trustees: list[str] = []
     operators: OperatorPowers | None = None
     server_count: int
@@ -155,6 +161,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             manifest.trustees[index].name for index in sorted(state.trustee_key.endorsers)
         ],
         operators=compute_operator_powers(manifest),
+        paper=state.report_paper(),
         ledger_size=ledger_size,
         ledger_root=replay.tree.get_root(ledger_size).hex(),
     )
@@ -163,14 +170,9 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
 def describe_common_fields(log: AmendmentLog, ledger_indexes: Sequence[int]) -> dict[str, Any]:
     """Return the certificate's fields that follow from the manifest and the amendments."""
     manifest = log.manifest
-    amendments = []
-    for item, ledger_index in zip(log.entries, ledger_indexes, strict=True):
-        voter_index = None if item.kind is AmendmentKind.EXTEND else item.voter_index
-        amendments.append(
-            CertifiedAmendment(
-                item.sequence, ledger_index, item.kind, voter_index, item.closes_at_s or None
-            )
-        )
+    amendments = [
+        _certify_amendment(*item) for item in zip(log.entries, ledger_indexes, strict=True)
+    ]
     return {
         "organization": manifest.organization,
         "time_zone": manifest.time_zone,
@@ -190,9 +192,21 @@ def describe_common_fields(log: AmendmentLog, ledger_indexes: Sequence[int]) -> 
     }
 
 
+def _certify_amendment(item: Amended, ledger_index: int) -> CertifiedAmendment:
+    fields = (item.sequence, ledger_index, item.kind)
+    if isinstance(item, PostalMarked):
+        return CertifiedAmendment(*fields, None, None, len(item.voter_indexes))
+    voter_index = None if item.kind is AmendmentKind.EXTEND else item.voter_index
+    return CertifiedAmendment(*fields, voter_index, item.closes_at_s or None)
+
+
 def describe_amendment(amendment: Amended | CertifiedAmendment, time_zone: str) -> str:
     """Return the effect of `amendment` in English."""
     label = _AMENDMENT_LABELS[amendment.kind]
+    if isinstance(amendment, Amended):
+        amendment = _certify_amendment(amendment, 0)
+    if amendment.voter_count:
+        return f"{label}: {amendment.voter_count:,}"
     if amendment.closes_at_s:
         return f"{label} to {format_time(amendment.closes_at_s, load_time_zone(time_zone))}"
     return f"{label} (voter {amendment.voter_index})"

@@ -31,6 +31,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
 from ruvera.election.result import Tally
 from ruvera.election.roll import Roll, compute_roll_file_size
+from ruvera.election.trustee_key_entries import TrusteeDecryptionShared
 from ruvera.errors import InputError, VerificationError
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.protocol.sizes import count_clusters_within
@@ -181,12 +182,14 @@ class _ApiSource:
     def has_final_entries(self) -> bool:
         """Return whether the downloaded ledger has the decryption or the cancellation."""
         counts = Counter(
-            type(entry)
+            type(try_decode_entry(payload))
             for payload, verdict in self._entries
-            if isinstance(entry := try_decode_entry(payload), DecryptionShared | ElectionCancelled)
-            and decode_verdict(verdict).is_accepted
+            if decode_verdict(verdict).is_accepted
         )
-        is_decrypted = counts[DecryptionShared] >= self._manifest.decryption_threshold
+        is_decrypted = (
+            counts[DecryptionShared] >= self._manifest.decryption_threshold
+            and counts[TrusteeDecryptionShared] >= self._manifest.trustee_key_threshold
+        )
         return is_decrypted or ElectionCancelled in counts
 
     async def fetch_later_checkpoint(self) -> Checkpoint:

@@ -25,7 +25,10 @@ T = TypeVar("T")
 RESULT_PROOF_VERSION = 1
 # A proof has about 50 MB at the maximum of 1,000 servers.
 MAX_RESULT_PROOF_BYTES = 2**26
-_PROOF_TAGS = {item.__struct_config__.tag for item in (DecryptionShared, TrusteeDecryptionShared, ElectionCancelled)}
+_PROOF_TAGS = {
+    item.__struct_config__.tag
+    for item in (DecryptionShared, TrusteeDecryptionShared, ElectionCancelled)
+}
 
 
 class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from ruvera.audit.cancellation import CancelledElectionError, build_cancellation_certificate
 from ruvera.audit.certificate import ResultCertificate, build_certificate
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.audit.record_reader import RecordReader, open_record, open_record_files
@@ -71,7 +72,8 @@ def verify_record(
 
     Calls `on_progress(verified_ballot_count, ballot_count)`. Raises a VerificationError that
     names the first faulty item found. With `allows_lost_evidence`, a subtotal with empty evidence
-    is no fault, and the caller must report the certificate's `unverified_subtotals`.
+    is no fault, and the caller must report the certificate's `unverified_subtotals`. The valid
+    record of a cancelled election raises CancelledElectionError.
     """
     open_verified = _select_verifier(path)
     with open_verified(path, on_progress, expected_manifest_digest, receipts) as record:
@@ -120,6 +122,8 @@ def open_verified_record(
         # A record without a result fails below, with a message that denies any other fault.
         for receipt in receipts:
             _verify_receipt_is_counted(state, replay.tree, receipt)
+        if reader.result is None and (cancellation := build_cancellation_certificate(replay)):
+            raise CancelledElectionError(cancellation)
         prefix = build_no_result_prefix(replay.unverified_subtotals)
         result = _verify_result(reader.result, state, prefix)
         certificate = build_certificate(replay, result)
@@ -141,7 +145,7 @@ def build_no_result_prefix(unverified_subtotals: Sequence[UnverifiedSubtotal]) -
 
 
 def verify_record_is_complete(path: Path, *, allows_lost_evidence: bool = False) -> Manifest:
-    """Return the record's manifest if it has a whole ledger, its evidence and a result."""
+    """Return the record's manifest if it has all evidence, and a result or a cancellation."""
     with open_record(path) as reader:
         lost_count = len(verify_ledger(reader, None, verify_evidence_digests).unverified_subtotals)
     check_lost_evidence(path, lost_count, is_allowed=allows_lost_evidence)
@@ -168,7 +172,8 @@ def verify_ledger(
     This establishes who is counted, but is no audit. It is fast enough for a one-core server.
     """
     replay = replay_ledger(reader, expected_manifest_digest, check_evidence)
-    _verify_result(reader.result, replay.state)
+    if reader.result is not None or replay.state.cancellation_reason is None:
+        _verify_result(reader.result, replay.state)
     return replay
 
 

@@ -62,7 +62,7 @@ def extend_voting(
     This is possible until the grace ends. In an outage, the command waits for the servers.
     """
     closes_at_s, time_zone = _parse_closing_time(time_text), load_time_zone(manifest.time_zone)
-    session = _create_session(manifest, officer_key_path)
+    session = create_session(manifest, officer_key_path)
     if closes_at_s <= manifest.closes_at_s:
         raise InputError(
             f"TIME is not after the manifest's {format_time(manifest.closes_at_s, time_zone)}, "
@@ -180,7 +180,7 @@ def add_member(
     member = Member(normalize_text(member_id), name, normalize_text(email))
     validate_member(member, "".join(other_cells))
     _validate_email(member.email)
-    amender = Amender(_create_session(manifest, officer_key_path), codes)
+    amender = Amender(create_session(manifest, officer_key_path), codes)
     amendment, row = amender.add_member(
         member, other_cells, allows_similar=allow_similar, is_same_person=is_same_person
     )
@@ -199,7 +199,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
     if manifest.officer_key is None:
         click.echo("No recovery awaits the officer.")
         return
-    session = _create_session(manifest, officer_key_path)
+    session = create_session(manifest, officer_key_path)
     if detect_rollback(manifest):
         raise RuveraError("voting can resume only after the operators' recovery")
     with session.open_step():
@@ -256,7 +256,7 @@ def _amend_rows(
     amend_row: Callable[[Amender, str], None],
 ) -> None:
     rows = codes.find_members(member_ids)
-    amender = Amender(_create_session(manifest, key_path), codes)
+    amender = Amender(create_session(manifest, key_path), codes)
     rejected_count = 0
     for row in rows:
         try:
@@ -273,7 +273,8 @@ def _validate_email(email: str) -> None:
         raise InputError(f"--email {email!r} is not one email address")
 
 
-def _create_session(manifest: Manifest, key_path: Path | None) -> AmendmentSession:
+def create_session(manifest: Manifest, key_path: Path | None) -> AmendmentSession:
+    """Return the session of the running command, which prints what it restores or waits for."""
     key = load_officer_key(key_path or get_default_key_path(get_election_directory()), manifest)
     history, observer = _open_history(manifest), _PrintingObserver(manifest)
     # Last, so that no extension waits for it, and the stored checkpoint covers the amendments.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import click
 
+from ruvera.audit.cancellation import CancellationCertificate, CancelledElectionError
 from ruvera.audit.certificate import describe_amendment
 from ruvera.audit.verify import (
     MissingResultFileError,
@@ -17,7 +18,7 @@ from ruvera.cli.election_format import (
     select_record_format,
 )
 from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
-from ruvera.cli.result_output import print_question_results
+from ruvera.cli.result_output import print_paper_report, print_question_results
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
 from ruvera.page.translation import load_english
@@ -71,6 +72,9 @@ def verify_election(
             record_path, create_progress_printer(), fingerprint, receipts
         ) as record:
             report = record.report
+    except CancelledElectionError as error:
+        print_cancellation(error.certificate, is_expected=fingerprint is not None)
+        return
     except MissingResultFileError as error:
         raise VerificationError(
             f"{error}. Its ledger has a result, so export it again, and omit --without-result"
@@ -97,17 +101,37 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
         click.echo(f"  {label}: {fingerprint}")
     click.echo()
     print_question_results(report.certificate.questions, report.result)
+    print_paper_report(
+        report.certificate.questions, report.certificate.paper, report.result.ballot_count
+    )
     warnings = text.list_warnings()
     for warning in (*text.describe_uncounted_deposits(), *warnings):
         click.echo(warning)
+    paper = report.certificate.paper
+    online_ballot_count = report.result.ballot_count - (paper.counted_ballot_count if paper else 0)
     click.echo(
         f"{'No other defect was found' if warnings else 'The record is valid'}: "
-        f"{report.result.ballot_count:,} ballots in "
+        f"{online_ballot_count:,} ballots in "
         f"{format_count(report.subtotal_count, 'subtotal')}, "
         f"{report.certificate.ledger_size:,} ledger entries."
     )
+    _print_fingerprint(report.result.manifest_digest, is_expected)
+
+
+def print_cancellation(certificate: CancellationCertificate, *, is_expected: bool) -> None:
+    """Print the verdict on the record of a cancelled election, like `print_report`."""
+    click.echo("The election was CANCELLED. No ballot is counted, and nothing was decrypted.")
+    print_line(f"Reason: {certificate.cancellation_reason}")
+    print_line(
+        f"Approved by the officer and the operators of {', '.join(certificate.server_names)}"
+    )
+    click.echo(f"The record is valid: {certificate.ledger_size:,} ledger entries.")
+    _print_fingerprint(certificate.manifest_digest, is_expected)
+
+
+def _print_fingerprint(manifest_digest: str, is_expected: bool) -> None:
     remark = "as expected" if is_expected else "compare it with the published one"
-    click.echo(f"Manifest fingerprint: {report.result.manifest_digest} ({remark})")
+    click.echo(f"Manifest fingerprint: {manifest_digest} ({remark})")
 
 
 def create_progress_printer() -> ProgressCallback:

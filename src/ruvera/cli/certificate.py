@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from ruvera.audit.cancellation import CancelledElectionError
 from ruvera.audit.publication import FINAL_DIRECTORY
 from ruvera.audit.record_link import check_record_url, write_record_link
-from ruvera.cli.audit import create_progress_printer, fingerprint_option, print_cancellation, print_report
+from ruvera.cli.audit import (
+    create_progress_printer,
+    fingerprint_option,
+    print_cancellation,
+    print_report,
+)
 from ruvera.cli.election_format import (
     load_any_manifest,
     select_record_format,
@@ -101,8 +106,13 @@ def certify_result(
                 )
             )
         except CancelledElectionError as error:
-            questions, organization = error.certificate.questions, organization or error.certificate.organization
-            write_files = partial(write_cancellation, replace(error.certificate, organization=organization))
+            questions, organization = (
+                error.certificate.questions,
+                organization or error.certificate.organization,
+            )
+            write_files = partial(
+                write_cancellation, replace(error.certificate, organization=organization)
+            )
             print_verdict = partial(print_cancellation, error.certificate)
         else:
             certificate = replace(

@@ -110,7 +110,9 @@ def erase_keys(
 ) -> None:
     """Erase this server's secret keys after the result, or after `ruvera cancel`."""
     if not (proof_paths or record_paths or cancelled):
-        raise click.UsageError("pass --proof, --record or, for an election that has no record, --cancelled")
+        raise click.UsageError(
+            "pass --proof, --record or, for an election that has no record, --cancelled"
+        )
     paths = find_secret_key_files(key_directory)
     manifests = [
         *(select_proof_format(path).verify_result_proof(path) for path in proof_paths),

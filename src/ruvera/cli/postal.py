@@ -144,7 +144,9 @@ def count_paper(
 
     FILE has every member whose paper ballot is in the totals, and may have other postal voters.
     """
-    key = load_officer_key(officer_key_path or get_default_key_path(get_election_directory()), manifest)
+    key = load_officer_key(
+        officer_key_path or get_default_key_path(get_election_directory()), manifest
+    )
     tally = load_paper_totals(totals_path, manifest)
     status = query_api(manifest, None, fetch_decision_status)
     _check_is_awaiting_paper(status)

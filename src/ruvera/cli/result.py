@@ -5,7 +5,7 @@ from http import HTTPStatus
 
 import click
 
-from ruvera.api.responses import ResultResponse
+from ruvera.api.responses import CANCELLED_CODE, ResultResponse
 from ruvera.cli.api_query import server_option
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import (
@@ -15,7 +15,7 @@ from ruvera.cli.client_support import (
     print_line,
 )
 from ruvera.cli.grace_output import format_grace_end
-from ruvera.cli.result_output import print_question_results
+from ruvera.cli.result_output import print_paper_report, print_question_results
 from ruvera.client.api import ApiClient, ApiError, verify_result
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError, VerificationError
@@ -48,6 +48,7 @@ def show_result(
         return
     print_question_results(manifest.questions, result)
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
+    print_paper_report(manifest.questions, result.paper, result.ballot_count)
     if result.uncounted_deposit_count:
         print_line(f"Deposited ballots that were not counted: {result.uncounted_deposit_count:,}")
     if result.grace_ended_at_s is not None:
@@ -65,7 +66,7 @@ async def _fetch_result(
                 return await api.get_result_response()
             return await api.fetch_json("/v1/result", ResultResponse)
         except ApiError as error:
-            if error.status != HTTPStatus.CONFLICT:
+            if error.status != HTTPStatus.CONFLICT or error.code == CANCELLED_CODE:
                 raise
             raise RuveraError(
                 "there is no result yet: it is decrypted after voting closes and the grace ends; "

@@ -105,7 +105,9 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         _print_deposits(status.deposits, is_open=status.phase == "open")
     if (paper := status.paper) and status.phase != "cancelled":
         ballots = _PAPER_DESCRIPTIONS[paper.status].format(f"{paper.ballot_count:,}")
-        print_line(f"Postal:   {format_count(paper.voter_count, 'voter')}; paper ballots: {ballots}")
+        print_line(
+            f"Postal:   {format_count(paper.voter_count, 'voter')}; paper ballots: {ballots}"
+        )
     if (request := status.cancellation) and status.phase == "cancelled":
         print_line(f"Reason:   {request.reason}")
     elif request:

@@ -335,7 +335,7 @@ class ApiClient:
         )
 
     async def upload_json(self, path: str, request_body: object) -> None:
-        """POST `request_body`, which may exceed a request's usual limit, once a server admits it."""
+        """POST `request_body`, which may exceed the usual limit, once a server admits it."""
         request = _Request(path, msgspec.json.encode(request_body), expects_continue=True)
         await self._fetch_value(request, bytes)
 
@@ -467,7 +467,13 @@ class ApiClient:
         headers = {"Range": f"bytes={request.byte_range}"} if request.byte_range else None
         method = "GET" if request.body is None else "POST"
         response = await self._session.request(
-            method, url, data=request.body, headers=headers, ssl=context, allow_redirects=False, expect100=request.expects_continue
+            method,
+            url,
+            data=request.body,
+            headers=headers,
+            ssl=context,
+            allow_redirects=False,
+            expect100=request.expects_continue,
         )
         status = response.status
         # A status has the digest in its body, also that of a server that awaits its upgrade.

@@ -160,7 +160,9 @@ def sign_postal_marks(
     manifest: Manifest, officer_key: SigningKey, sequence: int, voters: Iterable[int], nonce: bytes
 ) -> Amended:
     """Return the PostalMarked of the distinct `voters`, signed by `officer_key`."""
-    marks = PostalMarked(0, AmendmentKind.POSTAL, 0, b"", 0, b"", nonce, b"", b"", (*sorted(voters),))
+    marks = PostalMarked(
+        0, AmendmentKind.POSTAL, 0, b"", 0, b"", nonce, b"", b"", (*sorted(voters),)
+    )
     return resign_amendment(manifest, officer_key, sequence, marks)
 
 

@@ -113,5 +113,7 @@ def _convert_from_json(value: Any) -> Any:
     if isinstance(value, list):
         return [item if isinstance(item, int) else _convert_from_json(item) for item in value]
     if isinstance(value, dict):
-        return [item if key == _TEXT_FIELD else _convert_from_json(item) for key, item in value.items()]
+        return [
+            item if key == _TEXT_FIELD else _convert_from_json(item) for key, item in value.items()
+        ]
     return value

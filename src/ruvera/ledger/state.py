@@ -20,7 +20,13 @@ from ruvera.crypto.threshold import (
     remove_key_part,
 )
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
-from ruvera.election.decision_entries import (CancellationRequested, ElectionCancelled, OperatorApproved, PaperCounted, compute_decision_digest)
+from ruvera.election.decision_entries import (
+    CancellationRequested,
+    ElectionCancelled,
+    OperatorApproved,
+    PaperCounted,
+    compute_decision_digest,
+)
 from ruvera.election.deposit_entries import (
     DepositEntry,
     DepositsAbandoned,

@@ -84,7 +84,9 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         "method": text.translate("certificate.method", count=certificate.server_count),
         "manifest_digest": result.manifest_digest,
     }
-    paper_text = text.translate_messages(list_paper_messages(certificate.paper, result.ballot_count))
+    paper_text = text.translate_messages(
+        list_paper_messages(certificate.paper, result.ballot_count)
+    )
     paper_counts = (certificate.paper and certificate.paper.counts) or [()] * len(headings)
     note = escape(text.translate("certificate.machine_translated"))
     template = (files("ruvera.page") / CERTIFICATE_PAGE_FILE).read_text(encoding="utf-8")
@@ -99,7 +101,9 @@ def _render_page(text: CertificateText, navigation: str) -> str:
         ),
         questions="\n".join(
             _render_question(text, *item)
-            for item in zip(headings, certificate.questions, result.questions, paper_counts, strict=True)
+            for item in zip(
+                headings, certificate.questions, result.questions, paper_counts, strict=True
+            )
         ),
         conduct=_render_definitions(text.describe_conduct()),
         fingerprints=_render_definitions(fingerprints),
@@ -108,7 +112,11 @@ def _render_page(text: CertificateText, navigation: str) -> str:
 
 
 def _render_question(
-    text: CertificateText, heading: str, question: Question, result: QuestionResult, paper_counts: Sequence[int]
+    text: CertificateText,
+    heading: str,
+    question: Question,
+    result: QuestionResult,
+    paper_counts: Sequence[int],
 ) -> str:
     arguments = question, question.get_wording(text.translation.language).options, result
     decision = text.translate_messages([build_decision_message(*arguments)])
@@ -129,7 +137,11 @@ def _render_question(
 
 
 def _render_counts(
-    text: CertificateText, question: Question, labels: Sequence[str], result: QuestionResult, paper_counts: Sequence[int]
+    text: CertificateText,
+    question: Question,
+    labels: Sequence[str],
+    result: QuestionResult,
+    paper_counts: Sequence[int],
 ) -> str:
     rules, outcome = question.rules, result.outcome
     percentages = compute_vote_percentages(rules, result, PERCENTAGE_DECIMAL_COUNT)

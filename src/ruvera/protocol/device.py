@@ -50,7 +50,13 @@ from ruvera.protocol.outcome import CastResult, build_result
 from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys, derive_pair_secrets
 from ruvera.protocol.roster import Cluster, derive_cluster, verify_members
 from ruvera.protocol.shares import ShareExchange, prepare_polynomial
-from ruvera.protocol.welcome import BallotStatus, is_final_close, verify_period, verify_welcome
+from ruvera.protocol.welcome import (
+    BallotStatus,
+    is_final_close,
+    verify_cancellation,
+    verify_period,
+    verify_welcome,
+)
 from ruvera.serialization import encode
 
 CAST_TIMEOUT_S = 285.0
@@ -66,7 +72,7 @@ MAX_MISMATCH_COUNT = 16
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
 # From an honest server, each of these shows that no cluster or set can still count the ballot.
-_REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.CLOSED)
+_REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.POSTAL, RefusalReason.CLOSED)
 # An honest server that still runs another election or release sends these.
 _MISMATCH_REFUSALS = (
     RefusalReason.WRONG_ELECTION,
@@ -639,6 +645,9 @@ class Device:
         return Step(encode(state), (self.build_hello(self._response_time_ms),))
 
     def _handle_refusal(self, frame: frames.Refused) -> Step:
+        if frame.reason is RefusalReason.CANCELLED:
+            verify_cancellation(self._manifest, frame.entry)
+            return self._refuse(frame.reason, Period.CLOSED)
         attempt = self._state.attempt
         is_seated = attempt is not None and attempt.seat is not None
         if (is_seated or self.has_sent_deposit) and frame.reason not in _REFUSALS_AFTER_DEAL:

@@ -11,6 +11,8 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, generate_latest
 
 from ruvera.api.responses import (
+    CANCELLED_CODE,
+    CANCELLED_MESSAGE,
     CERTIFICATE_BLOCKER_CODES,
     DEFAULT_PAGE_LIMIT,
     MAX_PAGE_LIMIT,
@@ -32,6 +34,7 @@ from ruvera.node.node import TallyNode
 from ruvera.server import views
 from ruvera.server.abandonment_api import AbandonmentHandlers
 from ruvera.server.checkpoint_api import CheckpointHandlers
+from ruvera.server.decision_api import DecisionHandlers
 from ruvera.server.downloads import (
     Download,
     EvidenceReader,
@@ -66,7 +69,7 @@ def create_application(
     reader = StateReader(node)
     handlers = _Handlers(node, reader, status_builder, metrics)
     budget = ReaderBudget(
-        lambda: node.context.state.phase is not Phase.DECRYPTED,
+        lambda: not node.context.state.is_finished,
         TrusteeAuthenticator(node.context).authenticate_request,
     )
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
@@ -98,6 +101,7 @@ def create_application(
     application.add_routes(
         CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
     )
+    application.add_routes(DecisionHandlers(node.context, reader).list_routes())
     application.add_routes(MirrorHandlers(node, reader).list_routes())
     application.add_routes(AbandonmentHandlers(node.deposits.abandonment, reader).list_routes())
     application.add_routes(TrusteeHandlers(node, reader).list_routes())
@@ -208,6 +212,7 @@ class _Handlers:
     async def get_receipt(self, request: web.Request) -> web.Response:
         voter_index = await self._parse_voter_index(request)
         await self._wait_until_voter_is_current(voter_index)
+        self._check_is_not_cancelled()
         if receipt := self._node.build_receipt(voter_index):
             return build_json_response(msgspec.Raw(encode_receipt(receipt)))
         raise ApiError(404, "no_receipt", f"no ballot is stored for voter {voter_index}")
@@ -222,11 +227,14 @@ class _Handlers:
             grace_ballot_count=state.grace_ballot_count,
             rollback_count=len(state.rollbacks),
             uncounted_deposit_count=state.deposits.uncounted_count,
+            paper=state.report_paper(),
         )
         return build_json_response(response)
 
     async def get_record(self, _: web.Request) -> Download:
-        tally, checkpoint = await self._fetch_tally(), self._get_checkpoint()
+        is_cancelled = self._reader.get_ready_state().phase is Phase.CANCELLED
+        tally = None if is_cancelled else await self._fetch_tally()
+        checkpoint = self._get_checkpoint()
         if self._record_slots.locked():
             raise ApiError(503, "busy", f"{MAX_RECORD_DOWNLOADS} downloads are already running")
         source = NodeRecordSource(self._node, self._evidence_reader)
@@ -256,8 +264,13 @@ class _Handlers:
             raise self._reader.build_error(409, "not_available", "the ledger has no checkpoint yet")
         return checkpoint
 
+    def _check_is_not_cancelled(self) -> None:
+        if (reason := self._node.context.state.cancellation_reason) is not None:
+            raise ApiError(409, CANCELLED_CODE, f"{CANCELLED_MESSAGE}: {reason}")
+
     async def _fetch_tally(self) -> Tally:
         tally = self._reader.get_ready_state().tally
+        self._check_is_not_cancelled()
         # No unknown commit can bring the closing time forward.
         if tally is None and self._node.clock.get_time_until_close_s() <= 0:
             tally = (await self._reader.fetch_state()).tally

@@ -1,6 +1,7 @@
 """The routes that take and list the officer's amendments, and that tell who has voted."""
 
 from bisect import bisect_left
+from itertools import accumulate
 
 from aiohttp import web
 
@@ -14,7 +15,13 @@ from ruvera.api.officer_responses import (
 from ruvera.api.responses import MAX_PAGE_LIMIT
 from ruvera.api.voted_flags import compute_voted_flags
 from ruvera.crypto.hashing import hash_fields
-from ruvera.election.amendments import Amended, AmendmentRejection, VotingResumed, judge_amendment
+from ruvera.election.amendments import (
+    Amended,
+    AmendmentRejection,
+    AnyAmendment,
+    VotingResumed,
+    judge_amendment,
+)
 from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules import judge_entry
@@ -26,6 +33,8 @@ from ruvera.server.responses import ApiError, build_json_response, parse_integer
 from ruvera.server.state_reader import StateReader
 
 MAX_BODY_BYTES = 1024
+# That of a PostalMarked.
+MAX_AMENDMENT_BYTES = 14 * 2**10
 
 
 class OfficerHandlers:
@@ -49,13 +58,15 @@ class OfficerHandlers:
     async def _get_amendments(self, request: web.Request) -> web.Response:
         start, state = _parse_start(request), await self._reader.fetch_voter_state()
         page, last_entry = state.amendments.entries[start : start + MAX_PAGE_LIMIT], None
+        voter_counts = accumulate(len(item.list_voters()) for item in page)
+        del page[sum(count <= VOTERS_PER_PAGE for count in voter_counts) :]
         if page:
             ledger_index = state.amendment_indexes[page[-1].sequence - 1]
             last_entry = self._context.replica.prove_entry(ledger_index)
         return build_json_response(AmendmentPage(page, len(state.amendments.entries), last_entry))
 
     async def _submit_amendment(self, request: web.Request) -> web.Response:
-        amendment = await read_json_body(request, Amended, MAX_BODY_BYTES)
+        amendment: Amended = await read_json_body(request, AnyAmendment, MAX_AMENDMENT_BYTES)  # type: ignore[arg-type]
         # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
         try:
             rejection = judge_amendment(self._reader.get_ready_state(), amendment)

@@ -31,7 +31,10 @@ export async function fetchAgreedValue<T>(
 }
 
 /** Returns the agreed reason of the cancellation, or null if the election is not cancelled. */
-export async function fetchAgreedCancellation(manifest: Manifest, signal: AbortSignal): Promise<string | null> {
+export async function fetchAgreedCancellation(
+  manifest: Manifest,
+  signal: AbortSignal,
+): Promise<string | null> {
   const status = await fetchAgreedValue(
     manifest,
     (server, requestSignal) =>

@@ -30,7 +30,10 @@ export async function fetchRecordUrl(siteUrl: string): Promise<string> {
 }
 
 /** Throws unless the site has the certificate of the election of `manifest`. */
-export async function fetchCertificate(manifest: Manifest, siteUrl: string): Promise<Certificate | CancellationCertificate> {
+export async function fetchCertificate(
+  manifest: Manifest,
+  siteUrl: string,
+): Promise<Certificate | CancellationCertificate> {
   const schema = z.union([Certificate, CancellationCertificate]);
   const certificate = await fetchFinalFile(siteUrl, "certificate", schema);
   const { manifest_digest } = "result" in certificate ? certificate.result : certificate;

@@ -66,7 +66,13 @@ import {
 } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
 import { deriveCluster } from "./roster.ts";
-import { type BallotStatus, isFinalClose, verifyPeriod, verifyWelcome } from "./welcome.ts";
+import {
+  type BallotStatus,
+  isFinalClose,
+  verifyCancellation,
+  verifyPeriod,
+  verifyWelcome,
+} from "./welcome.ts";
 
 export const CAST_TIMEOUT_MS = 285_000;
 // A recovery may drop a receipt or a deposit, and takes longer than this.
@@ -79,7 +85,7 @@ const MAX_MISMATCH_COUNT = 16;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
 // From an honest server, each of these shows that no cluster or set can still count the ballot.
-const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "closed"];
+const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "postal", "closed"];
 // An honest server that still runs another election or release sends these.
 export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
   "wrong_election",
@@ -647,6 +653,10 @@ export class Device {
   }
 
   async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
+    if (reason === "cancelled") {
+      await verifyCancellation(this.manifest, entry);
+      return this.#refuse(reason, "closed");
+    }
     const seat = this.#state.attempt?.seat;
     const hasSentDeposit = this.#state.deposit_count > 0;
     if ((seat || hasSentDeposit) && !REFUSALS_AFTER_DEAL.includes(reason)) {

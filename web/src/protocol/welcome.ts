@@ -39,7 +39,10 @@ export function isFinalClose(verified: ProvenEntry | null): boolean {
 }
 
 /** Requires that `proven` cancels the election. No recovery reverses that entry. */
-export async function verifyCancellation(manifest: Manifest, proven: ProvenEntry | null): Promise<void> {
+export async function verifyCancellation(
+  manifest: Manifest,
+  proven: ProvenEntry | null,
+): Promise<void> {
   if (!proven || (await verifyProvenEntry(manifest, proven)).tag !== "election_cancelled") {
     throw new VerificationError("unproven refusal: no ledger entry cancels the election");
   }

@@ -8,6 +8,7 @@ const EVENT_KINDS = [
   "reissue",
   "add",
   "remove",
+  "postal",
   "recovery",
   "rollback",
 ] as const;

@@ -16,7 +16,6 @@ from ruvera.election.deposit_entries import DepositsRecorded, SetRestored
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.limits import compute_max_deposit_rate
 from ruvera.ledger.pending_deposits import RecordedDeposit
-from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.holder import compute_max_batch_size

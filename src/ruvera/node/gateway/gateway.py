@@ -6,6 +6,7 @@ from math import inf
 
 from ruvera.election import entries
 from ruvera.election.amendments import Amended, AmendmentKind
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
@@ -211,6 +212,8 @@ class Gateway:
                     needs_all_commits=may_refuse,
                 )
                 return
+            if frame.voter_index in context.state.amendments.postal_voters:
+                raise admission.RefusalError(RefusalReason.POSTAL)
             self._idle.add_session(session, frame)
             if not self._availability.is_available():
                 session.redirect()
@@ -240,6 +243,9 @@ class Gateway:
 
     def _handle_entry(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
         casts_by_voter = self._sessions.casts_by_voter
+        if isinstance(entry, ElectionCancelled) and verdict.is_accepted:
+            for session in [*self._sessions.casts, *self._idle.open_frames]:
+                session.finish(admission.build_refusal(self._context, RefusalReason.CANCELLED, 0))
         if not casts_by_voter or not verdict.is_accepted:
             return
         match entry:
@@ -255,10 +261,12 @@ class Gateway:
                 self._admitted.advance_cluster(entry.cluster_id)
             case entries.GraceEnded() | entries.ElectionClosed() | entries.Recovered():
                 self._admitted.advance_casts(self._admitted)
-            case Amended() if entry.kind is not AmendmentKind.EXTEND:
-                refusal = frames.Refused(RefusalReason.WRONG_CODE)
-                for cast in list(casts_by_voter.get(entry.voter_index, ())):
-                    send_outcome(self._context, cast.session, refusal)
+            case Amended():
+                is_postal = entry.kind is AmendmentKind.POSTAL
+                reason = RefusalReason.POSTAL if is_postal else RefusalReason.WRONG_CODE
+                for voter in sorted(casts_by_voter.keys() & entry.list_voters()):
+                    for cast in list(casts_by_voter[voter]):
+                        send_outcome(self._context, cast.session, frames.Refused(reason))
         self.deposits.handle_entry(entry)
 
     def _send_receipt(self, receipt: Receipt, cluster_id: bytes) -> None:
