@@ -39,7 +39,7 @@ def run_election(run_command, question_text):
         stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
 
     Path("public").mkdir()
-    inventory = f"trustees = {TRUSTEE_NAMES}\n"
+    inventory = f'trustees = {TRUSTEE_NAMES}\nkey_holders = "servers and trustees"\n'
     with ExitStack() as stack:
         for name in TRUSTEE_NAMES:
             run_command(f"trustee generate-keys --name {name} --keys test-keys/{name}")
@@ -67,6 +67,9 @@ def run_election(run_command, question_text):
             run_command(f"init {format_server_options(name)}")
             start_process(f"server {format_server_options(name)} --listen {HOST}")
         for name in TRUSTEE_NAMES:
+            shutil.copytree(f"test-keys/{name}", f"backups/{name}")
+            options = f"--election election --keys test-keys/{name} --backup backups/{name}"
+            run_command(f"trustee prove-backup {options}")
             start_process(f"trustee run {format_server_options(name)}")
         manifest = load_manifest(Path("election"))
         wait_until(lambda: all(map(is_server_ready, manifest.servers)), TIMEOUT_S)

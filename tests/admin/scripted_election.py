@@ -140,7 +140,7 @@ class ScriptedElection:
             digest = state.recovery_digest if state.unconfirmed_recovery else None
             body = msgspec.convert({"digest": digest, "recoveries": self._recoveries}, body_type)
         elif path.startswith("/v1/voted"):
-            indexes = range(self.log.index_count)
+            indexes = range(int(path.partition("=")[2]), self.log.index_count)
             body = VotedPage(bytes(state.get_receipt_index(item) is not None for item in indexes))
         else:
             amendments = self.log.entries[int(path.partition("=")[2]) :]

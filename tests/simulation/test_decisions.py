@@ -8,6 +8,7 @@ from ruvera.election.entries import encode_entry
 from ruvera.ledger.decisions import compute_cancellation_root
 from ruvera.ledger.state import Phase
 from tests.simulation.standing_election import StandingElection
+from tests.simulation.trust_monitor import TrustMonitor
 from tests.support.decisions import (
     REASON,
     create_approvals,
@@ -20,9 +21,16 @@ from tests.support.ledgers import create_resumption
 POSTAL_VOTERS = range(1000, 1012)
 
 
+class RecoverableElection(StandingElection):
+    def _create_ledger_monitor(self):
+        return TrustMonitor(self.world, self.manifest, frozenset())
+
+
 @pytest.fixture
-def election(standing_election):
-    return standing_election
+def election():
+    with RecoverableElection(0, 5) as election:
+        election.wait_until_open()
+        yield election
 
 
 def submit_entries(election, *entries):
