@@ -77,6 +77,14 @@ def run_election(run_command, question_text):
         yield manifest
 
 
+def decrypt_total(run_command, manifest):
+    """Confirm the turnout as each trustee, and wait for the result."""
+    for name in TRUSTEE_NAMES:
+        command = f"trustee confirm-turnout {format_server_options(name)}"
+        wait_until(lambda c=command: run_command(c, None, "y\n").exit_code == 0, TIMEOUT_S)
+    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
+
+
 def end_grace(manifest):
     """Advance the processes' clocks beyond the longest pause of the grace."""
     server_launcher.set_clock(manifest.closes_at_s + 3 * HOUR_S)

@@ -17,6 +17,7 @@ from ruvera.election.credentials import parse_code
 from tests.admin.command_election import (
     OPTIONS,
     TIMEOUT_S,
+    decrypt_total,
     end_grace,
     run_election,
     wait_for_all_servers,
@@ -123,7 +124,7 @@ def test_twelve_online_and_six_postal_voters_reach_a_quorum_of_fifteen(run_comma
     assert "are encrypted" in run_command(COUNT_COMMAND).stdout
     assert "already entered" in run_command(COUNT_COMMAND, 1).stderr
 
-    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
+    decrypt_total(run_command, manifest)
     output, certificate, page = certify_election(run_command)
     for text in (output, run_command(f"result {ELECTION} --all-servers").stdout):
         assert 'The motion passed: "Yes" has 14 of 18 votes' in text
@@ -149,7 +150,7 @@ def test_certificate_shows_both_parts_of_ten_paper_ballots(run_command, manifest
         in run_command(f"postal waive {ELECTION} --keys test-keys/s4 --yes").stdout
     )
     run_command(COUNT_COMMAND)
-    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
+    decrypt_total(run_command, manifest)
     output, _, page = certify_election(run_command)
     assert "On paper: Yes 3; No 7" in output
     assert "<td>10</td><td>3</td><td>13</td>" in page and "<td>0</td><td>7</td><td>7</td>" in page
@@ -166,7 +167,7 @@ def test_certificate_says_that_the_operators_waived_the_paper_ballots(run_comman
         "closes without"
         in run_command(f"postal waive {ELECTION} {QUORUM_KEYS}", stdin="y\n").stdout
     )
-    wait_for_all_servers(manifest, lambda status: status.phase == "decrypted")
+    decrypt_total(run_command, manifest)
     output, _, page = certify_election(run_command)
     assert all("closed the election without the paper ballots" in text for text in (output, page))
 

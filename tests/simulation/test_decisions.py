@@ -63,13 +63,13 @@ def end_online_voting(election, online_count):
 
 def recover_from_disks(election, disks):
     """Lose every later commit, also at the trustees, whose mirrors would return them."""
-    election.ledger.start_recovery()
     for trustee in election.trustees:
         trustee.crash()
     for host, disk in zip(election.world.hosts, disks, strict=True):
         election.crash_server(host.index)
         host.restore_disk(disk)
         record_recovery_consent(host.disk, election.manifest, True)
+    election.ledger.start_recovery()
     for host in election.world.hosts:
         host.start()
     election.wait_until(lambda: election.get_state().recoveries, 300, "recovery")
