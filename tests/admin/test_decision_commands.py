@@ -88,7 +88,7 @@ def certify_election(run_command):
     """Return the output of `verify`, the certificate's JSON and its page."""
     run_command(f"export {ELECTION} --output record")
     output = run_command("verify record").stdout
-    run_command(f"page build {ELECTION} --output site")
+    run_command(f"page build {ELECTION} --output site --server-url https://{{name}}.example.org")
     run_command("certificate record --output certificate --site site")
     data = Path("certificate/certificate.json").read_bytes()
     assert Path("site/final/certificate.json").read_bytes() == data

@@ -97,7 +97,7 @@ class Trustee:
             refused_set_count=sum(map(self._decisions.is_set_refused, open_sets)),
             awaited_trustees=tuple(list_awaited_trustees(state)),
             has_grace_ended=state.grace_ended_index is not None,
-            is_complete=(state.tally if self._key_holder else state.closed_index) is not None,
+            is_complete=state.is_finished if self._key_holder else state.closed_index is not None,
             mirror=self.mirror.get_status(),
             key=self._key_holder.get_status() if self._key_holder else None,
         )
