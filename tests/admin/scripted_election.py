@@ -17,6 +17,7 @@ from ruvera.election.amendments import VotingResumed
 from ruvera.election.credentials import parse_code
 from ruvera.election.electorate import Electorate
 from ruvera.election.roll import Roll
+from ruvera.server.decision_api import build_decision_status
 from tests.support import elections
 from tests.support.ledgers import LedgerBuilder
 
@@ -139,6 +140,8 @@ class ScriptedElection:
         if path == "/v1/recovery":
             digest = state.recovery_digest if state.unconfirmed_recovery else None
             body = msgspec.convert({"digest": digest, "recoveries": self._recoveries}, body_type)
+        elif path == "/v1/decisions":
+            body = build_decision_status(state)
         elif path.startswith("/v1/voted"):
             indexes = range(int(path.partition("=")[2]), self.log.index_count)
             body = VotedPage(bytes(state.get_receipt_index(item) is not None for item in indexes))

@@ -16,8 +16,10 @@ from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.mail.message import SAMPLE_CODE, encode_address
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import format_link, read_voter_index
+from ruvera.election.decision_entries import ElectionCancelled
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 from tests.support.amendments import sign_next_amendment
+from tests.support.decisions import REASON, create_approvals, create_request
 from tests.support.smtp_server import (
     ACCEPT_AND_DISCONNECT,
     DISCONNECT,
@@ -304,6 +306,24 @@ def test_recovery_notice_waits_until_dropped_revocations_are_restored(
 def test_nothing_is_sent_after_the_closing_time(election, server, monkeypatch):
     monkeypatch.setattr("time.time", lambda: election.log.closes_at_s)
     assert "voting closed at" in election.run_command(INVITE, 1).stderr
+    assert not server.envelopes
+
+
+def test_postal_voter_gets_no_reminder(election, server):
+    Path("postal.csv").write_text("member_id\nM0\nM1\n")
+    election.run_command("postal mark postal.csv --output online.csv")
+    election.run_command("mail send reminder --yes")
+    assert server.list_recipients() == list_addresses(range(2, 12))
+
+
+def test_nothing_is_sent_after_a_cancellation(election, server):
+    ledger = election.ledger
+    ledger.open_election()
+    ledger.append_entry(create_request(ledger.state))
+    for entry in create_approvals(ledger.election, ledger.state, range(ledger.manifest.quorum)):
+        ledger.append_entry(entry)
+    ledger.append_joint_entry(ElectionCancelled(REASON))
+    assert "the election is cancelled" in election.run_command(INVITE, 1).stderr
     assert not server.envelopes
 
 

@@ -87,7 +87,8 @@ def find_amended_members(
     codes: CodesFile, log: AmendmentLog, lost_amendments: Collection[Amended]
 ) -> dict[Amended, str]:
     """Return the member_id of each amendment of `log` or `lost_amendments` that has a row."""
-    amendments = [item for item in (*log.entries, *lost_amendments) if item.member_tag]
+    kinds = set(AmendmentKind) - {AmendmentKind.EXTEND, AmendmentKind.POSTAL}
+    amendments = [item for item in (*log.entries, *lost_amendments) if item.kind in kinds]
     indexes = {item.voter_index for item in amendments}
     ids_by_index: dict[int, str] = {}
     ids_by_key: dict[bytes, str] = {}

@@ -45,7 +45,7 @@ class DecisionHandlers:
         ]
 
     async def _get_status(self, _request: web.Request) -> web.Response:
-        return build_json_response(_build_status(await self._reader.fetch_voter_state()))
+        return build_json_response(build_decision_status(await self._reader.fetch_voter_state()))
 
     async def _submit_entry(self, request: web.Request) -> web.Response:
         is_awaiting_paper = self._reader.get_ready_state().is_awaiting_paper
@@ -61,7 +61,8 @@ class DecisionHandlers:
         return build_json_response({"status": "submitted"})
 
 
-def _build_status(state: ElectionState) -> DecisionStatus:
+def build_decision_status(state: ElectionState) -> DecisionStatus:
+    """Return the body of GET /v1/decisions."""
     decisions = state.decisions
     return DecisionStatus(
         is_open=state.phase is Phase.OPEN,

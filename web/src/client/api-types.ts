@@ -93,7 +93,7 @@ export const Result = z.object({
   // The certificate lists the rollbacks beside its result.
   rollback_count: z.optional(Index),
   paper: z.nullish(Paper),
-  ballot_count: Index,
+  ballot_count: z.optional(Index),
   manifest_digest: z.string(),
   member_count: Index,
   questions: z.array(QuestionResult),

@@ -67,6 +67,28 @@ function openResult(page: Page, ...parameters: Parameters<typeof createDecidedQu
   return openResults(page, [createDecidedQuestion(...parameters)]);
 }
 
+test("shows the agreed reason of a cancellation as text, and believes no single server", async () => {
+  const page = await openDevice(browser);
+  await openStatus(page, { phase: "cancelled", period: "closed" });
+  await page.locator(".state.warning").waitFor();
+  expect(await page.getByText("Cancelled", { exact: true }).count()).toBe(0);
+  const json = { cancellation_reason: "Wrong <b>question</b>" };
+  await page.route("**/v1/decisions", async (route) =>
+    route.fulfill({ response: await route.fetch(), json }),
+  );
+  await page.reload();
+  await page.getByText("Cancelled", { exact: true }).waitFor();
+  await page.getByText(json.cancellation_reason).waitFor();
+});
+
+test("says that the count waits for the paper ballots", async () => {
+  const page = await openDevice(browser);
+  const paper = { status: "awaited", voter_count: 7, ballot_count: 0 };
+  await openStatus(page, { period: "closed", paper });
+  await page.getByText("once the election officer has entered the paper ballots").waitFor();
+  await page.getByText("Members who vote by post: 7.").waitFor();
+});
+
 test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {
   await election.castPythonBallots();
   const page = await openDevice(browser);
