@@ -38,7 +38,8 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const icon = isOver || group === "not_open" ? "clock" : "warning";
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
-  const isFinal = group === "revoked" || group === "postal" || (group === "dropped" && period === "closed");
+  const isFinal =
+    group === "revoked" || group === "postal" || (group === "dropped" && period === "closed");
   const textKey =
     group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (
