@@ -9,19 +9,26 @@ from unittest.mock import patch
 
 import msgspec
 
+from ruvera.cli.approvals import sign_approvals, submit_approvals
 from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.decisions import submit_decision
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.transport import Connection, open_websocket
 from ruvera.client.voter import VoterClient
-from ruvera.election.amendments import AmendmentKind, AmendmentLog
+from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_postal_marks
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.credentials import format_code
+from ruvera.election.decision_entries import (
+    CancellationRequested,
+    compute_decision_digest,
+    sign_decision,
+)
 from ruvera.election.manifest import ServerInfo, encode_manifest, load_manifest
 from ruvera.node.lobby.tickets import SLOW_RESPONSE_TIME_S
 from ruvera.page import local_server
 from ruvera.protocol.frames import Hello, decode_device_frame
 from ruvera.serialization import encode
-from ruvera.simulator.election_setup import derive_credential
+from ruvera.simulator.election_setup import derive_credential, get_key_directory
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.end_to_end.deposits import deposit_ballot, fill_reserve
 from tests.end_to_end.peer_server import PeerCluster
@@ -81,6 +88,24 @@ class Controller(ElectionController):
         public_key = credential.derive_signing_key(self.cluster.manifest.election_id).public_key
         await self.commit_amendment(kind, {"voter_index": voter_index, "public_key": public_key})
         return format_code(credential)
+
+    async def mark_voter(self, voter_index: int) -> None:
+        def sign_next(log: AmendmentLog):
+            arguments = (log.next_sequence, [voter_index], bytes(16))
+            return sign_postal_marks(log.manifest, OFFICER_KEY, *arguments)
+
+        submission = AmendmentSubmission(AmendmentLog(self.cluster.manifest), sign_next)
+        await submission.wait_for_commit(AMENDMENT_TIMEOUT_S, sys.stderr.write)
+
+    async def cancel_election(self, reason: str) -> None:
+        manifest = self.cluster.manifest
+        request = sign_decision(manifest.digest, OFFICER_KEY, CancellationRequested(b"", 1, reason))
+        await submit_decision(manifest, request, lambda status: status.request == request)
+        prepared_directory = self.cluster.directory / "prepared"
+        directories = [get_key_directory(prepared_directory, i) for i in range(manifest.quorum)]
+        subject = compute_decision_digest(manifest.digest, request)
+        approvals = sign_approvals(manifest, directories, subject)
+        await asyncio.to_thread(submit_approvals, manifest, approvals, lambda item: item.approvers)
 
     async def generate_code(self, voter_index: int) -> str:
         return format_code(derive_credential(1, voter_index))
