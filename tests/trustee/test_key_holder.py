@@ -27,6 +27,7 @@ from ruvera.trustee.status import describe_trustee_status
 from ruvera.trustee.trustee import Trustee
 from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.world import World
+from tests.support.decisions import create_marks, create_paper_entry
 from tests.support.ledgers import add_statements, corrupt_key_share
 from tests.support.records import create_evidence
 from tests.support.trustee_key import KeyLedgerBuilder, create_key_election
@@ -245,6 +246,19 @@ def test_shares_follow_the_confirmations_of_three_holders(opened):
     opened.run_trustees()
     assert opened.ledger.state.counts == (12, 8)
     assert all(item.describe_status().startswith("Complete") for item in opened.trustees)
+
+
+def test_encrypted_paper_ballots_are_reported_and_decrypted_with_the_total(opened):
+    ledger = opened.ledger
+    assert ledger.append_entry(create_marks(ledger.state, range(30, 36))).is_accepted
+    opened.count_clusters()
+    ledger.end_grace()
+    assert ledger.append_entry(create_paper_entry(ledger.state, 4, ((1, 3),))).is_accepted
+    opened.close_election()
+    assert "members, and 4 paper ballots of 6 postal voters" in opened.trustees[0].describe_status()
+    opened.confirm_turnout(range(3))
+    ledger.decrypt_total()
+    assert ledger.state.counts == (13, 11)
 
 
 def test_early_close_waits_for_the_trustees_own_clock(opened):

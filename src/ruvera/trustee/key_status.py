@@ -5,6 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from ruvera.election.manifest import Manifest
+from ruvera.election.paper import PaperReport
 from ruvera.ledger.state import ElectionState
 from ruvera.text.count_format import format_count
 
@@ -26,6 +27,7 @@ class KeyStep(StrEnum):
 class TurnoutReport(Struct, frozen=True):
     """What the holder confirms about a verified total. The digests are hexadecimal.
 
+    `ballot_count` has the online ballots, and `paper` is None without postal voters.
     `dropped_entry_count` entries were in this trustee's mirror until a recovery replaced them.
     """
 
@@ -39,6 +41,7 @@ class TurnoutReport(Struct, frozen=True):
     dropped_entry_count: int
     rollback_count: int
     closes_at_s: float
+    paper: PaperReport | None
 
 
 class KeyStatus(Struct, frozen=True):
@@ -63,13 +66,18 @@ def build_turnout_report(state: ElectionState, dropped_entry_count: int) -> Turn
         dropped_entry_count=dropped_entry_count,
         rollback_count=len(state.rollbacks),
         closes_at_s=state.closes_at_s,
+        paper=state.report_paper(),
     )
 
 
 def describe_turnout(report: TurnoutReport) -> str:
     """Return the ballots and the members of `report` in English."""
     ballots = format_count(report.ballot_count, "ballot")
-    return f"{ballots} of {format_count(report.member_count, 'member')}"
+    text = f"{ballots} of {format_count(report.member_count, 'member')}"
+    if (paper := report.paper) is None:
+        return text
+    paper_ballots = format_count(paper.counted_ballot_count, "paper ballot")
+    return f"{text}, and {paper_ballots} of {format_count(paper.voter_count, 'postal voter')}"
 
 
 def describe_key_status(status: KeyStatus, manifest: Manifest) -> str:
