@@ -1,8 +1,8 @@
-"""The MessagePack bodies of the routes under /v1/trustee; see docs/http-api.md."""
+"""The bodies of the routes under /v1/trustee; see docs/http-api.md."""
 
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, Struct
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
@@ -13,6 +13,7 @@ from ruvera.serialization import Bytes32, Record
 SHARES_PATH = "/v1/trustee/shares"
 ENTRIES_PATH = "/v1/trustee/entries"
 PUBLIC_DEPOSITS_PATH = "/v1/trustee/public-deposits"
+CONTACTS_PATH = "/v1/trustee/contacts"
 # A request to any route with this header has its trustee's own queue and connection limit.
 TOKEN_HEADER = "Ruvera-Trustee"
 
@@ -34,6 +35,12 @@ class SubmissionReply(Record, frozen=True):
     """With a `refusal`, the server has not submitted the entry. Only the ledger shows a commit."""
 
     refusal: str | None = None
+
+
+class TrusteeContacts(Struct, frozen=True):
+    """In JSON, by name, the age of each trustee's last request since the server's start."""
+
+    ages_s: dict[str, float]
 
 
 DepositDigests = Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_DEPOSIT_BATCH_COUNT)]

@@ -19,6 +19,7 @@ COMMANDS = {
     "helpdesk": "ruvera.cli.helpdesk:helpdesk_group",
     "cluster": "ruvera.cli.cluster:manage_cluster",
     "demo": "ruvera.cli.demo:run_demo",
+    "deployment": "ruvera.cli.deployment:deployment_group",
     "fleet": "ruvera.cli.fleet:manage_fleet",
     "simulate": "ruvera.cli.simulate:run_simulation",
     "trace": "ruvera.cli.trace:write_trace",

@@ -35,7 +35,16 @@ _SITE_DATA_PATTERN = re.compile(rb'<script id="site" type="application/json">([^
 _MAX_PAGE_BYTES = 2**26
 
 
+class _PinnedServer(msgspec.Struct):
+    url: str
+
+
+class _PinnedManifest(msgspec.Struct):
+    servers: list[_PinnedServer]
+
+
 class _SiteData(msgspec.Struct):
+    manifest: _PinnedManifest
     translations: list[msgspec.Raw]
 
 
@@ -83,12 +92,21 @@ def build_site(
 def load_site_translations(site_directory: Path) -> list[Translation]:
     """Return the translations with which the site in `site_directory` was built."""
     path = site_directory / INDEX_FILE
+    documents = _load_site_data(path).translations
+    return [decode_translation(bytes(item), f"translation in {path}") for item in documents]
+
+
+def load_site_server_urls(site_directory: Path) -> list[str]:
+    """Return the `server_urls` with which the site in `site_directory` was built."""
+    return [server.url for server in _load_site_data(site_directory / INDEX_FILE).manifest.servers]
+
+
+def _load_site_data(path: Path) -> _SiteData:
     match = _SITE_DATA_PATTERN.search(read_bounded_file(path, "voter page", _MAX_PAGE_BYTES))
     try:
-        documents = msgspec.json.decode(match[1] if match else b"", type=_SiteData).translations
+        return msgspec.json.decode(match[1] if match else b"", type=_SiteData)
     except msgspec.DecodeError as error:
         raise InputError(f"{path} is not an output of `ruvera page build`: {error}") from error
-    return [decode_translation(bytes(item), f"translation in {path}") for item in documents]
 
 
 def pin_manifest(

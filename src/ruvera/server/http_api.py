@@ -20,6 +20,7 @@ from ruvera.api.responses import (
     ResultResponse,
     RollMembership,
 )
+from ruvera.api.trustee_messages import CONTACTS_PATH
 from ruvera.api.turnout import build_turnout
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import encode_manifest
@@ -68,9 +69,10 @@ def create_application(
     """Return the aiohttp application that serves the API of `node`."""
     reader = StateReader(node)
     handlers = _Handlers(node, reader, status_builder, metrics)
+    authenticator = TrusteeAuthenticator(node.context)
     budget = ReaderBudget(
         lambda: not node.context.state.is_finished,
-        TrusteeAuthenticator(node.context).authenticate_request,
+        authenticator.authenticate_request,
     )
     application = web.Application(middlewares=[budget.serve_request, convert_errors])
     application[BUDGET_KEY] = budget
@@ -94,6 +96,7 @@ def create_application(
             web.get("/v1/evidence/{cluster_id}", handlers.get_evidence),
             web.get("/v1/receipts/{voter_index}", handlers.get_receipt),
             web.get("/v1/result", handlers.get_result),
+            web.get(CONTACTS_PATH, authenticator.get_contacts),
             web.get("/v1/record", handlers.get_record, allow_head=False),
         ]
     )

@@ -2,6 +2,7 @@
 
 import hmac
 import re
+import time
 from contextlib import suppress
 
 from aiohttp import web
@@ -17,7 +18,12 @@ from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.reader_connection import move_connection
 from ruvera.server.request_body import defer_continue, read_binary_body, verify_content_length
-from ruvera.server.responses import TRUSTEE_KEY, ApiError, build_binary_response
+from ruvera.server.responses import (
+    TRUSTEE_KEY,
+    ApiError,
+    build_binary_response,
+    build_json_response,
+)
 from ruvera.server.state_reader import StateReader
 
 # For each trustee, whose mirror also uses them.
@@ -38,6 +44,13 @@ class TrusteeAuthenticator:
         self._digest = messages.compute_token_digest(manifest, server)
         self._signatures = [b""] * manifest.trustee_count
         self._pools = [ConnectionPool(MAX_CONNECTION_COUNT) for _ in manifest.trustees]
+        self._contact_times_s: dict[str, float] = {}
+
+    async def get_contacts(self, _: web.Request) -> web.Response:
+        """Answer the public route CONTACTS_PATH."""
+        now_s = time.monotonic()
+        ages_s = {name: now_s - time_s for name, time_s in self._contact_times_s.items()}
+        return build_json_response(messages.TrusteeContacts(ages_s))
 
     def authenticate_request(self, request: web.Request) -> None:
         """Set TRUSTEE_KEY of `request` if it has a valid token, and move its connection."""
@@ -51,6 +64,7 @@ class TrusteeAuthenticator:
                 verify_signature(self._trustees[index].signing_key, self._digest, signature)
                 self._signatures[index] = signature
             request[TRUSTEE_KEY] = index
+            self._contact_times_s[self._trustees[index].name] = time.monotonic()
             move_connection(request, self._pools[index])
 
 

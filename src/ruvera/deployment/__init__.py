@@ -1,0 +1,1 @@
+"""Tools for operators: the Ansible inventory, monitoring files and the deployment check."""

@@ -1,0 +1,1 @@
+../../../deploy/ruvera-alerts.yml
