@@ -76,7 +76,7 @@ async def test_documented_commands_work_on_a_terminal(tmp_path):
         # Exactly ten voters, so that no set forms without the slowest.
         outcomes = await asyncio.gather(
             run_python(vote, type_code(0) | {"Type your choice": choice}),
-            run_python([*vote[:5], "--resume"], type_code(1) | {"Type your choice": choice}),
+            run_python([*vote[:5], "--resume"], type_code(1)),
             run_python(["-c", example], type_code(2) | {"Choice": choice}),
             *map(cast_with_library, range(11, 18)),
         )

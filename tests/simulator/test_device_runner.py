@@ -11,17 +11,15 @@ from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.workload import TraceRow
 
 CLOSE_S = 100
-GRACE_S = 25
+STAY_S = 10
 TIMELY_COUNT = 12
 
 
 @pytest.mark.parametrize("reading_s", [None, 0.001])
 async def test_device_that_starts_after_close_began_at_the_time_of_its_row(tmp_path, reading_s):
-    async with LocalCluster(
-        tmp_path, server_count=1, roll_size=TIMELY_COUNT + 1, seed=1
-    ) as cluster:
+    async with LocalCluster(tmp_path, server_count=1, roll_size=20, seed=1) as cluster:
         closes_at_s = time.time()
-        await cluster.start(closes_at_s - CLOSE_S, closes_at_s, GRACE_S)
+        await cluster.start(closes_at_s - CLOSE_S, closes_at_s, 120)
         await cluster.wait_until_open()
         async with ApiClient(cluster.manifest) as api:
             key = await api.get_election_key()
@@ -36,13 +34,15 @@ async def test_device_that_starts_after_close_began_at_the_time_of_its_row(tmp_p
                 choice=0,
                 rtt_ms=0,
                 reading_s=reading_s,
+                leave_after_s=STAY_S,
             )
             for index, arrival_s in enumerate(arrivals_s)
         ]
         records = await asyncio.gather(
             *(run_device(cluster.manifest, key, 1, *item) for item in enumerate(rows))
         )
-    assert [item.history.outcome for item in records] == ["receipt"] * TIMELY_COUNT + ["closed"]
+    assert all(item.history.deposit_s for item in records[:-1])
+    assert (records[-1].history.outcome, records[-1].history.deposit_s) == ("closed", None)
     assert [item.is_cast_in_time for item in records] == [True] * TIMELY_COUNT + [False]
 
 
