@@ -7,8 +7,8 @@ import shutil
 import sys
 import tempfile
 import time
-from collections import defaultdict
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -20,12 +20,15 @@ from ruvera.election.manifest import Manifest
 from ruvera.page.translation import ENGLISH_FILE
 from ruvera.protocol.device import Stage
 from tests.compatibility.servers import format_server_options, start_servers
-from tests.end_to_end.commands import run_ruvera
+from tests.end_to_end.commands import run_ruvera, start_ruvera
+from tests.end_to_end.deposits import RESERVE_SIZE
 
 SERVER_NAMES = ("north", "east", "south")
-CLUSTER_SIZE = 20
+TRUSTEE_NAMES = ["anna", "ben"]
+# The smallest roster, which therefore forms however slowly its voters arrive.
+CLUSTER_SIZE = 12
 OPTION_COUNT = 3
-OPENING_DELAY = timedelta(seconds=15)
+OPENING_DELAY = timedelta(seconds=25)
 ELECTION_FILE = """question = "¿Instalar paneles solares? <b>Test election</b>"
 options = ["Sí", "No"]
 blank_option = "En blanco"
@@ -54,12 +57,18 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
         f"port = {port + index}\npeer_port = {port + 5 + index}\n"
         for index, name in enumerate(SERVER_NAMES)
     ]
-    (directory / "inventory.toml").write_text("".join(['key_holders = "servers"\n', *servers]))
+    (directory / "inventory.toml").write_text(
+        "".join([f'key_holders = "servers"\ntrustees = {TRUSTEE_NAMES}\n', *servers])
+    )
     outputs = f"--election election --codes codes.csv --expected-count {member_count}"
     run_ruvera(directory, f"roll import members.csv {outputs} --page-url https://example.org/")
     for name in SERVER_NAMES:
         keys = f"test-keys/{name}"
         run_ruvera(directory, f"keys generate --name {name} --host 127.0.0.1 --keys {keys}")
+        shutil.copy(directory / keys / "public-keys.json", directory / f"public-keys/{name}.json")
+    for name in TRUSTEE_NAMES:
+        keys = f"test-keys/{name}"
+        run_ruvera(directory, f"trustee generate-keys --name {name} --keys {keys}")
         shutil.copy(directory / keys / "public-keys.json", directory / f"public-keys/{name}.json")
     inputs = "election.toml --inventory inventory.toml --public-keys public-keys"
     run_ruvera(directory, f"manifest create {inputs} --election election")
@@ -68,13 +77,23 @@ def create_election(directory: Path, member_count: int, port: int, closes_at: da
         run_ruvera(directory, f"init {format_server_options(name)}")
 
 
+@contextmanager
+def start_trustees(directory: Path) -> Iterator[None]:
+    with ExitStack() as stack:
+        for name in TRUSTEE_NAMES:
+            log = stack.enter_context((directory / f"{name}.log").open("a"))
+            stack.enter_context(
+                start_ruvera(directory, f"trustee run {format_server_options(name)}", log)
+            )
+        yield
+
+
 async def cast_ballots(
-    directory: Path, manifest: Manifest, cluster_stages: list[Stage], waiting_count: int = 0
+    directory: Path, manifest: Manifest, cluster_stages: list[Stage]
 ) -> list[dict]:
     """Stop one cluster at each of `cluster_stages`, and return what each device has stored.
 
-    All cast together, so that no stalled cluster is aborted before the servers stop.
-    `waiting_count` further devices stay in the lobby.
+    The last RESERVE_SIZE of those devices cast first, and stop with the proofs of their deposits.
     """
     with (directory / "codes.csv").open(encoding="utf-8-sig") as stream:
         codes = [row["code"] for row in csv.DictReader(stream)]
@@ -84,27 +103,19 @@ async def cast_ballots(
                 election_key = await api.get_election_key()
                 break
             await asyncio.sleep(0.2)
-    stages_by_cluster = defaultdict(iter(cluster_stages).__next__)
 
-    async def cast_ballot(row_index: int) -> dict:
-        def stop_at_final_stage(progress: CastProgress) -> None:
-            nonlocal final_stage
-            if progress.stage is Stage.DEALT:
-                final_stage = stages_by_cluster[
-                    client.device._state.attempt.seat.cluster.cluster_id
-                ]
-            if progress.stage is final_stage:
+    async def cast_ballot(row_index: int, is_final: Callable[[CastProgress], object]) -> dict:
+        def stop_if_final(progress: CastProgress) -> None:
+            if is_final(progress):
                 raise DeviceStoppedError
 
         credential, choice = parse_code(codes[row_index]), row_index % OPTION_COUNT
-        final_stage = None
         with open_file_store(directory / "devices", manifest, credential.voter_index) as store:
             client = VoterClient(
-                manifest, election_key, credential, store, on_progress=stop_at_final_stage
+                manifest, election_key, credential, store, on_progress=stop_if_final
             )
-            with suppress(DeviceStoppedError, asyncio.CancelledError):
+            with suppress(DeviceStoppedError):
                 await client.cast(((choice,),))
-        assert client.device.stage is (final_stage or Stage.JOINED)
         return {
             "member_id": f"A{row_index}",
             "code": codes[row_index],
@@ -114,13 +125,16 @@ async def cast_ballots(
             "commitment": client.device.commitment_digests[-1].hex(),
         }
 
-    voter_count = len(cluster_stages) * CLUSTER_SIZE + waiting_count
-    tasks = pending = [asyncio.create_task(cast_ballot(index)) for index in range(voter_count)]
-    while len(pending) > waiting_count:
-        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-    for task in pending:
-        task.cancel()
-    return await asyncio.gather(*tasks)
+    async def cast_group(start: int, count: int, is_final: Callable) -> list[dict]:
+        return await asyncio.gather(*(cast_ballot(start + i, is_final) for i in range(count)))
+
+    peer_count, peers = len(cluster_stages) * CLUSTER_SIZE, []
+    reserve = await cast_group(peer_count, RESERVE_SIZE, lambda progress: progress.deposit_proof)
+    for stage in cluster_stages:
+        cluster = await cast_group(len(peers), CLUSTER_SIZE, lambda item, s=stage: item.stage is s)
+        assert {voter["stage"] for voter in cluster} == {stage.value}
+        peers += cluster
+    return peers + reserve
 
 
 def write_expected_values(directory: Path, manifest: Manifest, voters: list[dict]) -> None:
@@ -140,24 +154,24 @@ def sleep_until(unix_time_s: float) -> None:
 
 
 def generate_closed_election(directory: Path) -> None:
-    closes_at = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=35)
-    create_election(directory, CLUSTER_SIZE + 5, 21410, closes_at)
-    with start_servers(directory) as manifest:
+    closes_at = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=45)
+    create_election(directory, CLUSTER_SIZE + RESERVE_SIZE + 5, 21410, closes_at)
+    with start_servers(directory) as manifest, start_trustees(directory):
         sleep_until(manifest.opens_at_s)
         voters = asyncio.run(cast_ballots(directory, manifest, [Stage.SAVED]))
         save_receipt(directory, voters)
-        sleep_until(manifest.closes_at_s + manifest.grace_s + 5)
+        sleep_until(manifest.closes_at_s + manifest.grace_s + 10)
         run_ruvera(directory, "export --election election --output record")
     write_expected_values(directory, manifest, voters)
 
 
 def generate_open_election(directory: Path) -> None:
     stages = [Stage.SAVED, Stage.RELEASED, Stage.CONFIRMED, Stage.DEALT]
-    member_count = (len(stages) + 1) * CLUSTER_SIZE
+    member_count = len(stages) * CLUSTER_SIZE + RESERVE_SIZE
     create_election(directory, member_count, 21420, datetime(2200, 1, 1, tzinfo=UTC))
-    with start_servers(directory) as manifest:
+    with start_servers(directory) as manifest, start_trustees(directory):
         sleep_until(manifest.opens_at_s)
-        voters = asyncio.run(cast_ballots(directory, manifest, stages, CLUSTER_SIZE))
+        voters = asyncio.run(cast_ballots(directory, manifest, stages))
         save_receipt(directory, voters)
     write_expected_values(directory, manifest, voters)
 

@@ -31,6 +31,7 @@ from ruvera.serialization import encode
 from ruvera.simulator.election_setup import derive_credential, get_key_directory
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.end_to_end.deposits import deposit_ballot, fill_reserve
+from tests.end_to_end.harness import extend_python_path
 from tests.end_to_end.peer_server import PeerCluster
 from tests.page.ballot_types import BALLOT_TYPES
 from tests.page.election_controller import ElectionController, cast_ballots
@@ -184,6 +185,6 @@ async def run_election(
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory(prefix="ruvera-browser-") as temporary_directory:
+    with extend_python_path(), tempfile.TemporaryDirectory(prefix="ruvera-browser-") as directory:
         arguments = [*map(int, sys.argv[1:4]), *sys.argv[4:]]
-        asyncio.run(run_election(Path(temporary_directory), *arguments))
+        asyncio.run(run_election(Path(directory), *arguments))
