@@ -41,13 +41,20 @@ page_counts = Counter()
 
 
 async def cast_ballots(manifest, key, credentials, ballots_per_s):
-    """Return each voter's latency. A voter without a receipt counts as 300 s."""
+    """Return each voter's time until a receipt or a deposit's proof, or 300 s without a receipt."""
 
     async def cast_ballot(index):
         await asyncio.sleep(index / ballots_per_s)
-        start_s = time.monotonic()
-        result = await VoterClient(manifest, key, credentials[index], MemoryStateStore()).cast(0)
-        return time.monotonic() - start_s if result.receipt else 300.0
+        start_s, proof_times_s = time.monotonic(), []
+
+        def record_proof(progress):
+            if progress.deposit_proof:
+                proof_times_s.append(time.monotonic())
+
+        store = MemoryStateStore()
+        client = VoterClient(manifest, key, credentials[index], store, on_progress=record_proof)
+        result = await client.cast(0)
+        return min([*proof_times_s, time.monotonic()]) - start_s if result.receipt else 300.0
 
     tasks = [asyncio.create_task(cast_ballot(index)) for index in range(len(credentials))]
     # The last voters only complete the clusters of the others, which stall if they are cancelled.
@@ -142,7 +149,7 @@ async def fetch_metric(manifest, name):
 
 
 async def run_scenarios(cluster, pool, names):
-    await cluster.start(time.time(), time.time() + 3600)
+    await cluster.start(time.time(), time.time() + 86_400)
     await cluster.wait_until_open()
     manifest, voter_indexes = cluster.manifest, iter(range(cluster.manifest.roll_size))
     async with ApiClient(manifest) as api:

@@ -30,6 +30,7 @@ from tests.support.smtp_server import SmtpServer
 
 HOST = "127.0.0.1"
 RUVERA = [sys.executable, "-m", "ruvera"]
+TRUSTEE_NAMES = ["anna", "ben"]
 OPTIONS = "--election election --codes codes.csv"
 TIMEOUT_S = 1200
 _FIRST_NAMES = ("Amara", "Björn", "Dolores", "Émile", "Łukasz", "Maria-Theresia", "伟")
@@ -64,8 +65,11 @@ def import_members(member_count: int) -> None:
 @contextmanager
 def run_tally_servers() -> Iterator[None]:
     names, now = ["s0", "s1", "s2"], datetime.now(UTC).replace(microsecond=0)
-    inventory = 'key_holders = "servers"\n'
+    inventory = f'key_holders = "servers"\ntrustees = {TRUSTEE_NAMES}\n'
     Path("public").mkdir()
+    for name in TRUSTEE_NAMES:
+        run_command(f"trustee generate-keys --name {name} --keys test-keys/{name}")
+        shutil.copy(f"test-keys/{name}/public-keys.json", f"public/{name}.json")
     with ExitStack() as stack:
         for name in names:
             ports = [stack.enter_context(reserve_port(HOST)).getsockname()[1] for _ in range(2)]

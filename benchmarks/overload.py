@@ -34,12 +34,15 @@ CORES = sorted(os.sched_getaffinity(0))
 
 
 class PinnedCluster(LocalCluster):
-    """Runs every server on the first of this process's cores, and leaves it the others."""
+    """Runs every server on the first of this process's cores, and the rest on the others."""
 
     async def start(self, *arguments, **options) -> None:
         os.sched_setaffinity(0, CORES[:1])
         await super().start(*arguments, **options)
         os.sched_setaffinity(0, CORES[1:] or CORES)
+        for trustee in self.trustees:
+            await trustee.kill()
+            await trustee.start()
 
 
 class ProbedSimulation(Simulation):

@@ -73,6 +73,6 @@ def test_readers_benchmark_finishes_the_voters_whom_it_does_not_measure(monkeypa
         choices.append(choice)
         return SimpleNamespace(receipt=True)
 
-    monkeypatch.setattr(api_readers, "VoterClient", lambda *_: SimpleNamespace(cast=cast))
+    monkeypatch.setattr(api_readers, "VoterClient", lambda *_, **__: SimpleNamespace(cast=cast))
     latencies_s = asyncio.run(api_readers.cast_ballots(None, None, range(60), 1000))
     assert (len(latencies_s), len(choices)) == (10, 60)
