@@ -17,6 +17,7 @@ from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import CastProgress, VoterClient
 from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import Manifest
+from ruvera.election.receipt import verify_receipt
 from ruvera.page.translation import ENGLISH_FILE
 from ruvera.protocol.device import Stage
 from tests.compatibility.servers import format_server_options, start_servers
@@ -25,8 +26,7 @@ from tests.end_to_end.deposits import RESERVE_SIZE
 
 SERVER_NAMES = ("north", "east", "south")
 TRUSTEE_NAMES = ["anna", "ben"]
-# The smallest roster, which therefore forms however slowly its voters arrive.
-CLUSTER_SIZE = 12
+CLUSTER_SIZE = 20
 OPTION_COUNT = 3
 OPENING_DELAY = timedelta(seconds=25)
 ELECTION_FILE = """question = "¿Instalar paneles solares? <b>Test election</b>"
@@ -89,11 +89,12 @@ def start_trustees(directory: Path) -> Iterator[None]:
 
 
 async def cast_ballots(
-    directory: Path, manifest: Manifest, cluster_stages: list[Stage]
+    directory: Path, manifest: Manifest, cluster_stages: list[Stage], reserve_size: int = 0
 ) -> list[dict]:
     """Stop one cluster at each of `cluster_stages`, and return what each device has stored.
 
-    The last RESERVE_SIZE of those devices cast first, and stop with the proofs of their deposits.
+    `reserve_size` further devices cast first, and stop with the proofs of their deposits.
+    Without them, the members deposit, and a set counts them after the close.
     """
     with (directory / "codes.csv").open(encoding="utf-8-sig") as stream:
         codes = [row["code"] for row in csv.DictReader(stream)]
@@ -116,20 +117,23 @@ async def cast_ballots(
             )
             with suppress(DeviceStoppedError):
                 await client.cast(((choice,),))
+        digest = client.device.commitment_digests[-1]
+        if receipt := client.device.stored_receipt:
+            digest = verify_receipt(manifest, receipt).commitment_digest
         return {
             "member_id": f"A{row_index}",
             "code": codes[row_index],
             "voter_index": credential.voter_index,
             "choice": choice,
             "stage": client.device.stage.value,
-            "commitment": client.device.commitment_digests[-1].hex(),
+            "commitment": digest.hex(),
         }
 
     async def cast_group(start: int, count: int, is_final: Callable) -> list[dict]:
         return await asyncio.gather(*(cast_ballot(start + i, is_final) for i in range(count)))
 
     peer_count, peers = len(cluster_stages) * CLUSTER_SIZE, []
-    reserve = await cast_group(peer_count, RESERVE_SIZE, lambda progress: progress.deposit_proof)
+    reserve = await cast_group(peer_count, reserve_size, lambda progress: progress.deposit_proof)
     for stage in cluster_stages:
         cluster = await cast_group(len(peers), CLUSTER_SIZE, lambda item, s=stage: item.stage is s)
         assert {voter["stage"] for voter in cluster} == {stage.value}
@@ -155,7 +159,7 @@ def sleep_until(unix_time_s: float) -> None:
 
 def generate_closed_election(directory: Path) -> None:
     closes_at = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=45)
-    create_election(directory, CLUSTER_SIZE + RESERVE_SIZE + 5, 21410, closes_at)
+    create_election(directory, CLUSTER_SIZE + 5, 21410, closes_at)
     with start_servers(directory) as manifest, start_trustees(directory):
         sleep_until(manifest.opens_at_s)
         voters = asyncio.run(cast_ballots(directory, manifest, [Stage.SAVED]))
@@ -171,7 +175,7 @@ def generate_open_election(directory: Path) -> None:
     create_election(directory, member_count, 21420, datetime(2200, 1, 1, tzinfo=UTC))
     with start_servers(directory) as manifest, start_trustees(directory):
         sleep_until(manifest.opens_at_s)
-        voters = asyncio.run(cast_ballots(directory, manifest, stages))
+        voters = asyncio.run(cast_ballots(directory, manifest, stages, RESERVE_SIZE))
         save_receipt(directory, voters)
     write_expected_values(directory, manifest, voters)
 
