@@ -28,3 +28,10 @@ way to see before the opening that a certificate, a clock, a trustee or the uplo
 
 One job with all certificates in one `ca_file` keeps the job name of the alert rules. Prometheus checks each host name, so a server can answer only for another
 on the same host. The package links to the files in `deploy/`, so that a wheel has them and their documented paths remain.
+
+## Measurements and mistakes
+
+- The check took 2.7 to 2.9 s, nearly all CPU, on 200 mock servers on loopback with browser URLs and a limit of 256 file descriptors. With 50 of them silent it took 12.6 s.
+- `ruvera_python` was first `python3`. A run with a real wheel, and keys generated as `nobody` through `su`, failed: root's `PATH` led to an interpreter under `/root`.
+  With `/usr/bin/python3` it passed, and a second run changed nothing.
+- The first version passed an election that had already ended.

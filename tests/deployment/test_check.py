@@ -197,6 +197,13 @@ async def test_certificate_that_expires_during_the_vote(deployment):
     await wait_for_errors(deployment, [("certificate_expires_early", "server-1")])
 
 
+async def test_election_past_its_closing_time(deployment):
+    deployment.update_manifest(closes_at_s=int(time.time()) - 1, grace_s=3600)
+    await start_servers(deployment)
+    expected = [("election_ended", server.name) for server in deployment.manifest.servers]
+    await wait_for_errors(deployment, expected)
+
+
 async def test_absent_trustees(deployment, monkeypatch):
     await start_servers(deployment, trustee_indexes=range(3))
     names = [trustee.name for trustee in deployment.manifest.trustees]

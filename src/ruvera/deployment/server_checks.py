@@ -58,6 +58,9 @@ def _check_peer_links(probes: Sequence[ServerProbe]) -> Iterator[Finding]:
 
 def _check_conditions(probes: Sequence[ServerProbe]) -> Iterator[Finding]:
     for probe in probes:
+        if probe.status.phase == "cancelled" or probe.status.period in ("grace", "closed"):
+            message = "the election is cancelled or past its closing time, so nobody can vote"
+            yield Finding("election_ended", message, (probe.name,))
         for blocker in probe.status.blocker_details:
             yield Finding(blocker.code, blocker.message, (probe.name,))
         for warning in probe.status.warnings:

@@ -10,7 +10,7 @@ ruvera_proof: ""
 # Paths on each server. The certificate and its key must be readable by ruvera_user.
 ruvera_browser_certificate: ""
 ruvera_browser_key: ""
-ruvera_python: python3
+ruvera_python: /usr/bin/python3 # ruvera_user must be able to run it.
 ruvera_install_directory: /opt/ruvera
 ruvera_configuration_root: /etc/ruvera
 ruvera_data_root: /var/lib/ruvera
