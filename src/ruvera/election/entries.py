@@ -25,6 +25,7 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.election.limits import MAX_SET_SIZE
 from ruvera.election.manifest import Manifest
+from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry, TrusteeSignatures
 from ruvera.errors import VerificationError
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature, Term, encode
@@ -277,6 +278,7 @@ Entry = (
     | GraceEndBounded
     | ElectionClosed
     | DecryptionShared
+    | SegmentEncoded
     | DepositEntry
     | TrusteeKeyEntry
     | DecisionEntry

@@ -68,11 +68,13 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.paper import PaperReport, add_public_counts, sum_paper_ballots
 from ruvera.election.result import Tally, build_tally
+from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.decisions import Decisions, compute_cancellation_root
 from ruvera.ledger.deposits import DepositState, OpenSet
 from ruvera.ledger.pending_deposits import AvailableCounts, RecordedDeposit
+from ruvera.ledger.segments import SegmentTable
 from ruvera.ledger.suspensions import (
     DISSOLVE_SCORE,
     STALL_SCORE,
@@ -93,6 +95,7 @@ _MUTABLE_TYPES = (
     AmendmentLog,
     DepositState,
     EncryptedTotal,
+    SegmentTable,
     TrusteeKeyState,
     TurnoutHistogram,
     VoterTable,
@@ -154,7 +157,7 @@ class ElectionState:
         self.phase = Phase.KEY_GENERATION
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
-        # The accepted entries other than ClusterOpened, SubtotalCommitted, DepositEntry and ticks.
+        # The accepted entries other than openings, subtotals, segments, DepositEntry and ticks.
         self._other_indexes = array("I")
         self.term = 0
         self.recoveries: list[Recovery] = []
@@ -186,6 +189,7 @@ class ElectionState:
         self.abort_count = 0
         self._failure_scores = FailureScores(manifest.fault_limit)
         self.subtotal_indexes = array("I")
+        self.segments = SegmentTable()
         self.ballot_count = 0
         self.turnout = TurnoutHistogram(manifest)
         self.encrypted_total = EncryptedTotal(manifest.slot_count)
@@ -417,6 +421,8 @@ class ElectionState:
                 )
             elif type(entry) is GraceTicked:
                 self.grace_ticks = self.grace_ticks.add_tick(entry)
+            elif type(entry) is SegmentEncoded:
+                self.segments.add_segment(entry.ordinals, self.size)
             elif isinstance(entry, DepositEntry):
                 self._apply_deposit_entry(entry, verdict)
             else:

@@ -14,6 +14,7 @@ from ruvera.election.entries import (
     Rejection,
     Verdict,
 )
+from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import (
@@ -23,6 +24,7 @@ from ruvera.ledger.rules import (
     deposits,
     keys,
     recovery,
+    segments,
     trustee_key,
 )
 from ruvera.ledger.rules.admissibility import verify_admissibility
@@ -112,6 +114,7 @@ _RULES: _Rules = {
     entries.ClusterReassigned: (_CLUSTER_PHASES, clusters.judge_cluster_reassigned),
     entries.SubtotalCommitted: (_CLUSTER_PHASES, clusters.judge_subtotal_committed),
     entries.ClusterAborted: (_CLUSTER_PHASES, clusters.judge_cluster_aborted),
+    SegmentEncoded: (_ANY_PHASE, segments.judge_segment_encoded),
     deposit_entries.DepositsRecorded: (_OPEN, deposits.judge_deposits_recorded),
     deposit_entries.DepositsChecked: (_OPEN, deposits.judge_deposits_checked),
     deposit_entries.DepositVoided: (_OPEN, deposits.judge_deposit_voided),

@@ -12,12 +12,13 @@ from ruvera.election.deposit_entries import (
 from ruvera.election.entries import Entry
 from ruvera.election.limits import COMMITMENT_DIGEST_SIZE, compute_attester_count
 from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
+from ruvera.election.segment_entries import SegmentEncoded, compute_segment_digest
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
 
 
 def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
-    """Require valid signatures and points in the entries of clusters, deposits and trustees."""
+    """Require valid signatures and points for clusters, deposits, segments and trustees."""
     if isinstance(entry, entries.ClusterOpened):
         entries.verify_signed_entry(manifest, entry, entry.coordinator)
         fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
@@ -29,6 +30,9 @@ def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
         verify_indexes([item.voter_index for item in entry.deposits], MAX_ROLL_SIZE)
         digest = compute_deposits_digest(manifest.digest, entry.election_key, entry.deposits)
         _verify_attestations(manifest, entry, digest)
+    elif isinstance(entry, SegmentEncoded):
+        digest = compute_segment_digest(manifest.digest, entry)
+        verify_server_signatures(manifest, digest, entry.attestations, manifest.fault_limit + 1)
     elif isinstance(entry, TrusteeEntry):
         verify_trustee_entry(manifest, entry)
 
