@@ -5,10 +5,13 @@ from collections.abc import Iterator
 
 import pytest
 
-from ruvera.election.manifest import DEFAULT_GRACE_S
+from ruvera.node.lobby.traffic import ROSTER_SIZE
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
 from tests.simulation.standing_election import StandingElection
+
+# The grace is most of a finished election's CPU time.
+SHORT_GRACE_S = 30
 
 
 @pytest.fixture
@@ -20,7 +23,7 @@ def server_count() -> int:
 @pytest.fixture
 def grace_s() -> float:
     """The default, which a test overrides by parametrizing `grace_s`."""
-    return DEFAULT_GRACE_S
+    return SHORT_GRACE_S
 
 
 @pytest.fixture
@@ -44,3 +47,9 @@ def standing_election(server_count: int) -> Iterator[StandingElection]:
 @pytest.fixture
 def network(election: SimulatedElection, monkeypatch: pytest.MonkeyPatch) -> DeviceNetwork:
     return DeviceNetwork(election, monkeypatch)
+
+
+@pytest.fixture
+def full_rosters(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Lobbies wait for 20 voters, so that devices which connect slowly share one cluster."""
+    monkeypatch.setattr("ruvera.node.lobby.lobby.MIN_ROSTER_SIZE", ROSTER_SIZE)

@@ -258,7 +258,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.silence_devices(self.reserve_devices)
         for socket in self.sockets[socket_count:]:
             if socket.is_silent:
-                socket.close_server_side()
+                socket._session.handle_disconnect()
                 self.sockets.remove(socket)
 
     def fetch_election_key(self) -> Point | None:

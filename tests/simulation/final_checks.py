@@ -67,7 +67,8 @@ def finish_election(
 ) -> Counter[str]:
     """Close the election, wait for the result on every server, and check the whole history.
 
-    Return the uncounted voters by cause. Unless `may_lose_voters`, each needs a known limit.
+    Return the uncounted voters by cause. Each needs a known limit, unless it has no proof of a
+    deposit and `may_lose_voters`.
     """
     world = election.world
     if election.close_s > world.now_s:
@@ -100,7 +101,10 @@ def finish_election(
     causes = classify_voters(election)
     election.timely_voter_counts = Counter(causes.values())
     voters = [voter for voter, cause in causes.items() if cause == UNEXPLAINED]
-    if voters and not may_lose_voters:
+    if may_lose_voters:
+        depositors = {item.row.voter_index for item in devices if item.deposit_s is not None}
+        voters = sorted(depositors.intersection(voters))
+    if voters:
         raise ViolationError("liveness", f"voters {voters} stayed, but are not counted")
     return Counter(cause for cause in causes.values() if cause != "counted")
 

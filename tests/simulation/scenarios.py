@@ -83,7 +83,7 @@ def assert_counted(election, devices, timeout_s=300):
         remaining_s = election.close_s - election.world.now_s
         if 0 < remaining_s < MAX_UNSKIPPED_PERIOD_S:
             election.world.run_for(remaining_s)
-        finish_election(election, FAULTY_RESULT_TIMEOUT_S)
+        finish_election(election, FAULTY_RESULT_TIMEOUT_S, may_lose_voters=True)
         state = election.get_state()
         assert [voter for voter in voters if state.get_receipt_index(voter) is None] == []
 

@@ -4,7 +4,8 @@ import pytest
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.protocol.outcome import Outcome
-from tests.simulation.election import SimulatedElection
+from tests.simulation.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts_or_deposits
 from tests.simulation.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
@@ -50,8 +51,8 @@ def test_extension_in_the_grace_reopens_voting():
         submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
         election.world.run_for(60)
         devices = election.add_devices(25)
-        election.wait_for_devices(devices)
+        wait_for_receipts_or_deposits(election, devices)
         election.wait_until(lambda: election.get_state().counts, 300, "result")
         state = election.get_state()
-        assert (state.ballot_count, state.grace_ballot_count) == (25, 0)
+        assert (state.ballot_count, state.grace_ballot_count) == (RESERVE_SIZE + 25, 0)
         assert state.grace_ended_at_s >= closes_at_s + 30

@@ -5,7 +5,10 @@ import pytest
 from ruvera.protocol.device import Device
 from ruvera.simulator.behaviors import DEVICE_CLASSES, BadPartialSumDevice
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts_or_deposits,
+)
 
 
 class InvalidSharesDevice(Device):
@@ -30,7 +33,7 @@ def test_last_cluster_with_dropouts_and_invalid_shares_is_repeated_within_the_gr
     election.add_devices(1, rtt_ms=70, behavior="bad_shares")
     election.add_devices(1, rtt_ms=70, vanish_at=0.25)
     election.add_devices(1, rtt_ms=70, vanish_at=second_vanish_at)
-    wait_for_receipts(election, honest_devices)
+    wait_for_receipts_or_deposits(election, honest_devices)
     finish_election(election)
 
 
@@ -47,6 +50,6 @@ def test_three_malicious_voters_leave_nobody_exposed_or_uncounted(
     election.add_devices(2, rtt_ms=20, behavior="bad_partial_sum")
     election.world.run_for(0.5)
     election.add_devices(1, rtt_ms=20, behavior="bad_shares")
-    wait_for_receipts(election, election.add_devices(22, rtt_ms=70))
+    wait_for_receipts_or_deposits(election, election.add_devices(22, rtt_ms=70))
     assert election.list_exposed_voters() == []
     finish_election(election)

@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.crypto.group import encode_scalars
-from ruvera.election.entries import ClusterAborted, ClusterReassigned
+from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.messages import (
     AttachMember,
@@ -45,7 +45,8 @@ def test_twenty_members_need_sixteen_confirmations(
     election.add_devices(20 - dropout_count)
     election.world.run_for(20)
     assert len(list_entries(election, ClusterAborted)) == expected_abort_count
-    assert bool(certificates) == (expected_abort_count == 0)
+    first_id = list_entries(election, ClusterOpened)[0].cluster_id
+    assert any(item.cluster_id == first_id for item in certificates) == (expected_abort_count == 0)
     assert election.list_exposed_voters() == []
 
 

@@ -24,6 +24,7 @@ from tests.simulation.scenarios import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_clu
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
+    pytest.mark.usefixtures("full_rosters"),
 ]
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.protocol.outcome import Outcome
-from tests.simulation.election import SimulatedElection
+from tests.simulation.election import RESERVE_SIZE, SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 
 GRACE_S = 40
@@ -24,4 +24,4 @@ def test_slow_clock_and_unread_clock_count_only_the_timely_voters(monkeypatch, d
         assert election.get_state().grace_started_index is not None
         election.wait_for_devices(late_devices)
         assert all(device.result.outcome is not Outcome.RECEIPT for device in late_devices)
-        assert election.get_state().ballot_count == len(timely_devices)
+        assert election.get_state().ballot_count == RESERVE_SIZE + len(timely_devices)

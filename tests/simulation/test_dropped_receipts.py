@@ -8,13 +8,13 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.node.routing import Envelope
 from ruvera.protocol.frames import Counted, RetryAfter
 from ruvera.serialization import encode
-from tests.simulation.attack_scenarios import ScriptedElection, falsify_rounds
+from tests.simulation.attack_scenarios import GRACE_S, ScriptedElection, falsify_rounds
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.scenarios import recover_from_backups, submit_amendment
+from tests.simulation.scenarios import assert_counted, recover_from_backups, submit_amendment
 
 MALICIOUS_SERVER = 0
 
@@ -30,7 +30,7 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
             data = encode(lies[-1])
         send_to_device(socket, data)
 
-    with MaliciousElection(0, 5, [MALICIOUS_SERVER], ()) as election:
+    with MaliciousElection(0, 5, [MALICIOUS_SERVER], (), GRACE_S) as election:
         election.wait_until_open()
         election.world.run_for(1)
         backups = [host.disk.create_snapshot() for host in election.world.hosts]
@@ -46,7 +46,7 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
             election.cast_again(devices)
         else:
             devices = [election.add_devices(1, voter_index=item, region=0)[0] for item in receipts]
-        election.wait_for_devices(devices)
+        assert_counted(election, devices)
         assert all(election.get_state().get_receipt_index(voter) for voter in receipts)
         assert lies and {device.result.reason for device in devices} == {"saved"}
 
@@ -54,7 +54,7 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
 def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt():
     with ScriptedElection() as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         falsify_rounds(election, lambda _: range(election.manifest.server_count))
         follower, *others = election.peers
         for index in others:
@@ -73,7 +73,7 @@ def test_commit_that_a_malicious_leader_delays_yields_no_receipt_without_a_quoru
         election.unreachable_servers.add(follower)
         node = election.world.hosts[follower].program
         context = node.context.replica._context
-        devices = election.add_devices(24, rtt_ms=70)
+        devices = election.add_devices(20, rtt_ms=70)
         election.world.run_until(lambda: node.context.state.get_reserving_cluster(0), 60, 0.001)
         # This is the effect of a leader that withholds all further certificates.
         context.apply_commits = lambda: None
@@ -97,7 +97,7 @@ def test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays()
         election.unreachable_servers.add(follower)
         node = election.world.hosts[follower].program
         node.context.replica._context.apply_commits = lambda: None
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         closes_at_s = election.manifest.closes_at_s + 60
         submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
         election.world.run_for(1)
@@ -113,7 +113,7 @@ def test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays()
 def test_servers_without_a_quorum_send_receipts_if_too_few_others_remain_for_a_recovery():
     with SimulatedElection(0, 5) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         election.world.run_for(1)
         for stopped_server, expects_receipt in ((4, True), (3, True), (2, False)):
             election.crash_server(stopped_server)

@@ -326,11 +326,10 @@ def test_cast_that_is_about_to_time_out_gets_no_seat(election, monkeypatch, is_q
     device = RawDevice(election, 1, replace(election.create_hello(0), earlier_wait_ms=260_000))
     election.world.run_for(9)
     assert isinstance(device.received[-1], frames.Waiting)
-    election.world.run_for(2)
+    election.world.run_for(7)
     monkeypatch.undo()
     election.world.run_for(1)
-    too_few_voters = frames.Refused(RefusalReason.TOO_FEW_VOTERS)
-    assert device.received[-1] == (frames.RetryAfter(60_000) if is_queued else too_few_voters)
+    assert device.received[-1] == frames.RetryAfter(60_000)
 
 
 def test_queue_survives_a_short_outage_and_leaves_in_a_long_one(election, monkeypatch):
@@ -526,7 +525,7 @@ def test_cluster_that_a_long_outage_interrupts_is_dissolved_without_its_devices(
 @pytest.mark.parametrize(
     "frame",
     [
-        encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS)),
+        encode(frames.Refused(RefusalReason.WRONG_CODE)),
         encode(frames.RetryAfter(60_000)),
         encode(frames.Waiting(60_000, False)),
         encode(frames.Roster(bytes(32), (), bytes(frames.MAX_SERVER_FRAME_BYTES))),

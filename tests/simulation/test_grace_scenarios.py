@@ -2,7 +2,9 @@
 
 import pytest
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.outcome import Outcome
+from tests.simulation.election import RESERVE_SIZE
 from tests.simulation.final_checks import (
     check_grace,
     finish_election,
@@ -11,6 +13,12 @@ from tests.simulation.final_checks import (
 )
 from tests.simulation.gateways import limit_capacity, restrict_gateways
 from tests.simulation.outages import end_outage, start_outage
+
+
+@pytest.fixture
+def grace_s():
+    """These faults last for minutes after the closing time."""
+    return DEFAULT_GRACE_S
 
 
 def finish_without_loss(election):
@@ -63,10 +71,10 @@ def test_no_server_serves_the_election_key_across_close(election, outage_s):
         host.start()
     devices = election.add_devices(60, spread_s=19, reading_s=0, vote_again_after_s=30)
     election.world.run_for(outage_s)
-    assert not election.privacy.joins
+    assert len(election.privacy.joins) == RESERVE_SIZE
     end_outage(election)
     finish_without_loss(election)
-    assert election.get_state().grace_ballot_count == len(devices)
+    assert election.get_state().ballot_count == RESERVE_SIZE + len(devices)
 
 
 def test_devices_reach_only_a_minority_until_a_minute_after_close(election):
@@ -137,7 +145,7 @@ def test_slow_device_is_counted_when_its_gateway_with_a_wrong_clock_fails(electi
         election.world.run_for(49)
     devices += election.add_devices(12, region=3, rtt_ms=70)
     gateway.pause()
-    wait_for_receipts(election, devices)
+    wait_for_receipts_or_deposits(election, devices)
     gateway.resume()
     finish_election(election)
 

@@ -19,7 +19,7 @@ def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
     add_cast, admitted_voters = AdmittedCasts.add_cast, []
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(60))
+        wait_for_receipts(election, election.add_devices(60, rtt_ms=70))
         monkeypatch.setattr(AdmittedCasts, "add_cast", record_cast)
         first_host, *other_hosts = election.world.hosts
         for host in election.world.hosts:
@@ -36,7 +36,7 @@ def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
 def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         election.world.run_for(2)
         for index in (1, 2):
             election.crash_server(index)
@@ -52,7 +52,7 @@ def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
 def test_gateway_without_a_quorum_sends_a_seated_device_no_receipt():
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         election.world.run_for(2)
         for index in (0, 2):
             election.crash_server(index)
@@ -72,7 +72,7 @@ def test_gateway_without_a_quorum_sends_no_receipt_between_the_grace_and_the_clo
     monkeypatch.setattr("ruvera.node.lifecycle.closing.Closing._record_root", lambda *_: False)
     with SimulatedElection(0, 3, grace_s=10) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         election.schedule_close()
         election.world.run_until(lambda: election.get_state().grace_ended_index, 120)
         election.world.run_for(2)
@@ -87,7 +87,7 @@ def test_gateway_without_a_quorum_sends_no_receipt_between_the_grace_and_the_clo
 def test_leader_that_resumes_without_its_quorum_makes_no_receipt_current():
     with SimulatedElection(0, 5) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         election.world.run_for(2)
         leader = election.get_state().leader
         follower, *others = (index for index in range(5) if index != leader)
@@ -113,4 +113,4 @@ def test_queued_cast_ends_when_its_code_is_reissued(election, monkeypatch):
     assert gateway.queued_count == 1
     submit_amendment(election, AmendmentKind.REISSUE, voter_index=0, public_key=NEW_PUBLIC_KEY)
     election.world.run_for(1)
-    assert gateway.session_count == 0
+    assert (gateway.session_count, gateway.queued_count) == (0, 0)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket
 from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
 from ruvera.protocol.join import sign_header
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.final_checks import wait_for_receipts_or_deposits
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import record_messages
 from tests.support.elections import ELECTION_ID
@@ -53,5 +53,8 @@ def test_lobby_seats_no_ticket_that_would_spoil_its_roster(
     assert root != MALICIOUS_SERVER
     rosters = record_messages(election, StartCluster)
     election.world.hosts[MALICIOUS_SERVER].runtime.send(root, SubmitTickets((ticket,)))
-    wait_for_receipts(election, election.add_devices(40), timeout_s=30)
-    assert any(ticket in roster.tickets for _, _, roster in rosters) == is_seated
+    wait_for_receipts_or_deposits(election, election.add_devices(40), timeout_s=30)
+    assert (
+        any(ticket.join == item.join for *_, roster in rosters for item in roster.tickets)
+        == is_seated
+    )

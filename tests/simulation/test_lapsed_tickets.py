@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.frames import Roster
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
@@ -9,6 +10,12 @@ from tests.simulation.final_checks import wait_for_receipts_or_deposits
 from tests.simulation.gateways import restrict_gateways
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.scenarios import add_steady_traffic, assert_counted, join_lobby
+
+
+@pytest.fixture
+def grace_s():
+    """These faults last for minutes after the closing time."""
+    return DEFAULT_GRACE_S
 
 
 @pytest.mark.parametrize("is_root_fixed", [False, True])

@@ -105,8 +105,8 @@ def test_reloading_voter_dissolves_no_roster(election):
     election.schedule_close(600)
     devices = election.add_devices(20, rtt_ms=70)
     reload_page(election, 100, duration_s=90)
-    assert all(device.has_receipt for device in devices)
-    assert len(list_entries(election, ClusterAborted)) == 0
+    assert_counted(election, devices, timeout_s=0)
+    assert list_entries(election, ClusterAborted) == []
 
 
 def test_failed_reservations_in_an_earlier_grace_cost_no_vote(election):

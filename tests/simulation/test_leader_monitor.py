@@ -6,10 +6,8 @@ from ruvera.election import entries
 from ruvera.node.coordinator.messages import AdoptionRequest
 from ruvera.node.lifecycle.leader_monitor import (
     INTERVAL_S,
-    MAX_CLUSTER_AGE_S,
     MAX_FAILED_INTERVAL_COUNT,
 )
-from ruvera.node.submission import sign_entry
 from tests.simulation.attack_scenarios import (
     FIRST_LEADER,
     ScriptedElection,
@@ -19,6 +17,8 @@ from tests.simulation.attack_scenarios import (
 )
 from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.scenarios import assert_counted
+from tests.support.ledgers import add_signature
 
 # The first interval is partial, and the election of the next leader takes a part of another.
 DEPOSITION_TIMEOUT_S = (MAX_FAILED_INTERVAL_COUNT + 2) * INTERVAL_S
@@ -63,17 +63,16 @@ def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, 
     devices = election.add_devices(40)
     election.add_devices(2 * round(DEPOSITION_TIMEOUT_S), DEPOSITION_TIMEOUT_S)
     wait_until_deposed(election, DEPOSITION_TIMEOUT_S)
-    wait_for_receipts(election, devices)
+    assert_counted(election, devices)
 
 
-def test_leader_that_never_ends_one_cluster_is_deposed_although_the_others_succeed(election):
-    timeout_s = MAX_CLUSTER_AGE_S + DEPOSITION_TIMEOUT_S
+def test_cluster_that_the_leader_never_ends_is_aborted(election):
     opening = entries.ClusterOpened(bytes(32), FIRST_LEADER, (VOTER,), (FIRST_LEADER,))
     election.context.replica.submit(encode_signed_entry(election, opening))
-    election.add_devices(round(1.5 * timeout_s), timeout_s)
+    election.add_devices(45, 30)
     election.wait_until(lambda: not election.get_state().is_free(VOTER), 5, "reservation")
-    wait_until_deposed(election, timeout_s)
-    election.wait_until(lambda: election.get_state().is_free(VOTER), 60, "end of the reservation")
+    election.wait_until(lambda: election.get_state().is_free(VOTER), 25, "end of the reservation")
+    assert_counted(election, election.add_devices(1, voter_index=VOTER))
 
 
 def test_replayed_openings_and_invented_clusters_depose_no_leader():
@@ -108,7 +107,11 @@ def test_follower_that_has_its_own_openings_preempted_deposes_no_leader(is_forge
             opening = entries.ClusterOpened(
                 cluster_id, voter % 5 if is_forged else follower, (), ()
             )
-            context.replica.submit(entries.encode_entry(sign_entry(context, opening)))
+            context.replica.submit(
+                entries.encode_entry(
+                    add_signature(election.configuration, opening, context.runtime.server_index)
+                )
+            )
             election.world.run_for(1)
             assert election.find_leader() == leader
 
@@ -125,6 +128,10 @@ def test_one_honest_preemption_does_not_let_a_follower_depose_the_leader():
             context.runtime.send(leader, AdoptionRequest(cluster_id, voter))
             election.world.run_for(1)
             opening = entries.ClusterOpened(cluster_id, coordinator, (), ())
-            context.replica.submit(entries.encode_entry(sign_entry(context, opening)))
+            context.replica.submit(
+                entries.encode_entry(
+                    add_signature(election.configuration, opening, context.runtime.server_index)
+                )
+            )
             election.world.run_for(1)
             assert election.find_leader() == leader

@@ -24,7 +24,7 @@ def test_leader_that_lets_too_few_servers_be_live_is_deposed(name, is_open):
         falsify_rounds(election, LIVE_LISTS[name])
         election.world.run_for(30)
         election.wait_until_open(30)
-        wait_for_receipts(election, election.add_devices(24), timeout_s=60)
+        wait_for_receipts(election, election.add_devices(20), timeout_s=60)
         assert election.find_leader() != FIRST_LEADER
 
 

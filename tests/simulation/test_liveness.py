@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened
 from ruvera.node.liveness import WARM_UP_S
+from ruvera.node.lobby.lobby import MIN_ROSTER_SIZE
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.routing import Envelope
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.final_checks import wait_for_receipts, wait_for_receipts_or_deposits
 from tests.simulation.observers import list_entries, record_messages
+from tests.simulation.scenarios import assert_counted
 
 
 def list_followers(election):
@@ -18,22 +20,26 @@ def list_followers(election):
 
 
 @pytest.mark.parametrize("link", list(permutations(range(3), 2)), ids=str)
-def test_voters_get_receipts_although_one_direction_of_a_link_is_cut(election, link):
+def test_voters_are_counted_although_one_direction_of_a_link_is_cut(election, link):
     sender, receiver = (list_followers(election)[rank] for rank in link)
     election.world.block_links([sender], [receiver])
-    wait_for_receipts(election, election.add_devices(65, spread_s=2), timeout_s=30)
+    assert_counted(election, election.add_devices(65, spread_s=2), timeout_s=30)
+    assert election.get_state().ballot_count - len(election.list_set_voters()) >= 40
     assert election.list_exposed_voters() == []
 
 
 @pytest.mark.parametrize("server_count", [5, 9])
 def test_voters_get_receipts_although_followers_reach_only_the_leader(election):
     election.world.block_links(list_followers(election), list_followers(election))
-    wait_for_receipts(election, election.add_devices(150, spread_s=10), timeout_s=40)
+    wait_for_receipts_or_deposits(election, election.add_devices(150, spread_s=10), timeout_s=40)
+    election.wait_until(
+        lambda: election.get_state().ballot_count > 150 - MIN_ROSTER_SIZE, 30, "receipts"
+    )
     assert election.list_exposed_voters() == []
     election.world.heal_partitions()
     election.world.run_for(1)
     envelopes = record_messages(election, Envelope)
-    wait_for_receipts(election, election.add_devices(20), timeout_s=10)
+    wait_for_receipts_or_deposits(election, election.add_devices(20), timeout_s=10)
     assert envelopes == []
 
 
@@ -78,9 +84,11 @@ def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
     election.world.run_for(5)
     earlier_count = len(list_entries(election, ClusterOpened))
     submissions = record_messages(election, SubmitTickets)
-    wait_for_receipts(election, election.add_devices(100, spread_s=1), timeout_s=10)
+    wait_for_receipts_or_deposits(election, election.add_devices(100, spread_s=1), timeout_s=10)
     openings = list_entries(election, ClusterOpened)[earlier_count:]
-    assert slow_server not in {holder for entry in openings for holder in entry.holders}
+    assert openings and slow_server not in {
+        holder for entry in openings for holder in entry.holders
+    }
     assert slow_server not in {receiver for _, receiver, _ in submissions}
 
 

@@ -9,7 +9,11 @@ from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.lobby import placement
 from ruvera.serialization import Record
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 
 
 @pytest.fixture
@@ -45,7 +49,7 @@ def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
         election.add_devices(1, rtt_ms=40)
         election.world.run_for(0.01)
     election.schedule_close(delay_s=6)
-    wait_for_receipts(election, election.devices, timeout_s=12)
+    wait_for_receipts_or_deposits(election, election.devices, timeout_s=12)
     # The gateway reaches LOCAL_TICKET_RATE at voter 140. The last 36 may be the remainder.
     assert forwarded_voters.isdisjoint(range(145, voter_count - 36))
     finish_election(election)

@@ -25,7 +25,11 @@ from tests.simulation.attack_scenarios import (
     create_election,
     start_steady_traffic,
 )
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
 from tests.simulation.scenarios import assert_counted
 from tests.simulation.violations import ViolationError
@@ -38,7 +42,7 @@ def run_attack(server, *attacks):
     with create_election(server, *attacks) as election:
         election.wait_until_open(60)
         election.world.run_for(5)
-        wait_for_receipts(election, election.add_devices(24, region=3))
+        wait_for_receipts_or_deposits(election, election.add_devices(24, region=3))
         finish_election(election, timeout_s=120)
 
 
@@ -52,7 +56,7 @@ def run_split_across_close():
         election.schedule_close(delay_s=10)
         election.world.run_for(2 * GRACE_S)
         heal_split()
-        wait_for_receipts(election, devices)
+        wait_for_receipts_or_deposits(election, devices)
         finish_election(election, timeout_s=120)
 
 
@@ -124,13 +128,11 @@ def test_attack_succeeds_only_without_its_rule(name):
 
 
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
-@pytest.mark.parametrize("requires_receipts", [False, True])
-def test_every_message_and_entry_type_is_forged(requires_receipts):
+def test_every_message_and_entry_type_is_forged():
     with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
         devices = election.add_devices(24)
         election.world.run_for(20)
-        if requires_receipts:
-            wait_for_receipts(election, devices)
+        wait_for_receipts_or_deposits(election, devices)
         finish_election(election, timeout_s=300)
         forged_types = {key for attack, key in election.coalition.counts if attack is Attack.FORGE}
         forged_tags = {item.__struct_config__.tag for item in forged_types}
@@ -141,7 +143,7 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
         # A forger lacks their signatures, so an honest leader refuses them before the ledger.
         inadmissible_types = {DepositsRecorded, *get_args(TrusteeEntry)}
         expected_types -= inadmissible_types
-        if not requires_receipts and not election.ledger.subtotals:
+        if not election.ledger.subtotals:
             # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.
             expected_types.remove(SubtotalCommitted)
 
@@ -157,7 +159,7 @@ def test_every_message_and_entry_type_is_forged(requires_receipts):
 def test_split_after_the_result_stops_no_server_and_changes_no_result():
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         finish_election(election)
         counts, hosts = election.get_state().counts, election.list_honest_hosts()
         heal_split = election.fork_ledger({2, 3})
@@ -212,7 +214,6 @@ def test_leader_that_spoils_clusters_is_deposed():
         leaders = []
         election.world.schedule(timeout_s, lambda: leaders.append(election.find_leader()))
         devices = start_steady_traffic(election, 240)
-        election.wait_for_devices(devices)
         election.world.run_until(lambda: leaders, timeout_s)
         assert leaders[0] not in (None, FIRST_LEADER)
         assert_counted(election, devices)
@@ -222,7 +223,7 @@ def test_successor_finishes_the_stalled_cluster_of_a_suspended_coordinator():
     with create_election(FOLLOWER, ServerAttack.STALL_CLUSTERS) as election:
         election.wait_until_open()
         with patch.object(Placement, "select_coordinator", lambda *_: FOLLOWER):
-            devices = election.add_devices(24)
+            devices = election.add_devices(20)
             election.wait_until(lambda: election.get_state().open_clusters, 60, "cluster")
         with patch.object(ElectionState, "suspended_servers", frozenset({FOLLOWER})):
             wait_for_receipts(election, devices, timeout_s=20)

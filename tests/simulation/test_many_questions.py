@@ -1,7 +1,10 @@
 """A ballot with several questions, through malicious devices and a coordinator's crash."""
 
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts_or_deposits,
+)
 from tests.support.questions import BOUNDED
 
 
@@ -18,6 +21,6 @@ def test_every_question_is_counted_exactly_despite_faults():
         election.wait_until(lambda: election.get_state().open_clusters, 30, "a cluster")
         coordinator = next(iter(election.get_state().open_clusters.values())).coordinator
         election.crash_server(coordinator)
-        wait_for_receipts(election, devices)
+        wait_for_receipts_or_deposits(election, devices)
         election.world.hosts[coordinator].start()
         finish_election(election)

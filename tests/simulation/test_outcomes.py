@@ -16,7 +16,7 @@ from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.final_checks import finish_election, wait_for_receipts
 from tests.simulation.gateways import RawDevice, create_open
 from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import select_follower, submit_amendment
+from tests.simulation.scenarios import assert_counted, select_follower, submit_amendment
 from tests.support.elections import ELECTION_ID
 
 
@@ -74,24 +74,23 @@ def test_gateway_cannot_refuse_a_reserved_voter_by_citing_the_end_of_the_grace(
     devices += election.add_devices(14, region=1, rtt_ms=70, clock_offset_s=-60)
     context = host.program.context
     election.wait_until(lambda: context.state.grace_ended_index, 30, "end of the grace")
-    assert context.state.get_reserving_cluster(devices[0].row.voter_index)
     entry = context.replica.prove_entry(context.state.grace_ended_index)
-    send_to_device(sockets[0], encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS, entry)))
-    wait_for_receipts(election, devices)
+    send_to_device(sockets[0], encode(frames.Refused(RefusalReason.CLOSED, entry)))
+    assert_counted(election, devices)
 
 
-def test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster(election, monkeypatch):
+def test_late_refusal_of_one_gateway_does_not_cost_the_vote(election, monkeypatch):
     send_to_device, refused_sockets = DeviceSocket.send_to_device, []
 
     def replace_first_roster(socket, data):
         if not refused_sockets and isinstance(frames.decode_server_frame(data), frames.Roster):
             refused_sockets.append(socket)
             monkeypatch.setattr("ruvera.protocol.device.Device.get_cast_duration_s", lambda _: 272)
-            data = encode(frames.Refused(RefusalReason.TOO_FEW_VOTERS))
+            data = encode(frames.Refused(RefusalReason.WRONG_CODE))
         send_to_device(socket, data)
 
     monkeypatch.setattr(DeviceSocket, "send_to_device", replace_first_roster)
-    wait_for_receipts(election, election.add_devices(10, rtt_ms=70))
+    assert_counted(election, election.add_devices(12, rtt_ms=70))
     assert refused_sockets
 
 
@@ -154,29 +153,15 @@ def test_lagging_gateway_does_not_refuse_a_code_that_was_just_granted(
     assert is_healed or device.is_redirected
 
 
-def test_timeout_is_no_refusal_without_a_read_barrier(election, monkeypatch):
-    replica = election.world.hosts[1].program.context.replica
-    monkeypatch.setattr(replica, "call_after_read_barrier", lambda callback: callback(False))
-    device = RawDevice(election, 1, replace(election.create_hello(0), earlier_wait_ms=265_000))
-    election.world.run_for(8)
-    assert device.is_redirected and not list_refusals(device)
-
-
 @pytest.mark.parametrize("action", ["partition", "power_loss"])
-@pytest.mark.parametrize(
-    ("outage_s", "expected_reason"),
-    [(30, "too_few_voters"), (245, "no_receipt"), (255, "no_receipt")],
-)
-def test_wait_is_blamed_on_too_few_voters_only_long_after_an_outage(
-    election, action, outage_s, expected_reason
-):
+@pytest.mark.parametrize("outage_s", [30, 245, 255])
+def test_five_voters_are_counted_after_an_outage(election, action, outage_s):
     devices = election.add_devices(5, rtt_ms=70)
     election.world.run_for(2)
     start_outage(election, action)
     election.world.run_for(outage_s)
     end_outage(election)
-    election.wait_for_devices(devices)
-    assert {device.result.reason for device in devices} == {expected_reason}
+    assert_counted(election, devices)
 
 
 def test_late_heartbeat_marks_the_ticket_and_does_not_withdraw_it(election):

@@ -28,7 +28,7 @@ def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
         hosts = [host for host in election.list_honest_hosts() if host.index != holder]
         snapshots = {host: host.disk.create_snapshot() for host in hosts}
         election.leader.archive_lock()
-        base, devices = election.branches[-1], election.add_devices(24, region=3)
+        base, devices = election.branches[-1], election.add_devices(20, region=3)
         wait_for_receipts(election, devices)
         world.run_for(5)
         view, runtime = election.leader.take_over().view, world.hosts[FIRST_LEADER].runtime
@@ -112,7 +112,7 @@ def test_former_leader_cannot_hide_a_lock_by_replacing_its_entries():
         world.run_for(1)
         holder, *hosts = election.list_honest_hosts()
         snapshots = {host: host.disk.create_snapshot() for host in hosts}
-        devices = election.add_devices(24, region=3)
+        devices = election.add_devices(20, region=3)
         wait_for_receipts(election, devices)
         view = leader.take_over().view
         for host, snapshot in snapshots.items():
@@ -165,7 +165,7 @@ def test_former_leader_cannot_resume_a_dropped_log(source):
         world.hosts[FIRST_LEADER].start()
         operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
-        devices = election.add_devices(24, region=3)
+        devices = election.add_devices(20, region=3)
         wait_for_receipts(election, devices)
         world.run_for(5)
         assert election.get_state().ballot_count == len(devices)

@@ -26,7 +26,7 @@ def election():
 
 def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(election):
     recover_quorum(election)
-    devices = election.add_devices(24)
+    devices = election.add_devices(20)
     election.world.run_for(60)
     assert not list_entries(election, ClusterOpened) and not election.privacy.clusters
     replica = election.world.hosts[0].program.context.replica
@@ -65,6 +65,6 @@ def test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed():
         assert "has waived" in election.world.hosts[0].program.lifecycle.describe_blocker()
         election.schedule_close(25)
         election.world.run_for(10)
-        devices = election.add_devices(24)
+        devices = election.add_devices(20)
         election.wait_until(lambda: all(device.result for device in devices), 280, "outcomes")
         assert {device.result.reason for device in devices} == {"closed"}

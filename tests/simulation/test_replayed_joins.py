@@ -101,7 +101,7 @@ def test_hello_without_this_gateways_signature_does_not_end_the_voters_connectio
 def test_invalid_rosters_for_a_known_join_do_not_follow_the_voter(election):
     [device] = election.add_devices(1, region=2)
     election.world.run_for(1)
-    [header] = election.privacy.joins
+    *_, header = election.privacy.joins
     join_ids = (compute_join_id(election.manifest.digest, header),)
     request = ForwardRequest(bytes(32), join_ids, encode(Roster(bytes(32), (), b"")), True)
     runtime = election.world.hosts[MALICIOUS_SERVER].runtime

@@ -3,6 +3,7 @@
 import pytest
 
 from ruvera.election.entries import ClusterAborted
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lifecycle.aborts import MIN_ABORT_AGE_S
@@ -12,7 +13,6 @@ from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
 from ruvera.runtime import Table
 from ruvera.serialization import encode
 from tests.simulation.election import RESERVE_SIZE
-from tests.simulation.final_checks import wait_for_receipts
 from tests.simulation.observers import (
     list_entries,
     list_roster_sizes,
@@ -21,6 +21,12 @@ from tests.simulation.observers import (
 )
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.scenarios import assert_counted
+
+
+@pytest.fixture
+def grace_s():
+    """These faults last for minutes after the closing time."""
+    return DEFAULT_GRACE_S
 
 
 @pytest.mark.parametrize(
@@ -155,7 +161,7 @@ def test_outage_that_ends_while_the_members_dissolve_does_not_split_them(electio
     assert len(set(dissolves)) == 10
     is_outage_over = True
     end_outage(election)
-    wait_for_receipts(election, devices)
+    assert_counted(election, devices)
     assert election.list_exposed_voters() == []
 
 

@@ -71,7 +71,7 @@ def test_double_count_succeeds_if_verdict_proofs_are_not_checked():
 def test_close_after_another_prefix_decrypts_no_second_total():
     with ScriptedElection() as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24, region=3))
+        wait_for_receipts(election, election.add_devices(20, region=3))
         [subtotal] = map(entries.encode_entry, list_entries(election, entries.SubtotalCommitted))
         payloads = election.withhold_entries(entries.ElectionClosed)
         election.schedule_close()
@@ -153,7 +153,7 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
         election.world.run_for(1)
         assert list_entries(election, entries.ClusterOpened) == [opening]
         assert election.ledger.entries[-1][1] == entries.decode_entry(subtotal)
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         finish_election(election, RESULT_TIMEOUT_S)
         assert election.get_state().get_receipt_index(voter_index) is None
 
@@ -161,7 +161,7 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
 def test_certificate_without_a_quorum_binds_no_server_to_a_closing_root():
     with ScriptedElection(9, (FIRST_LEADER, 2)) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24, region=3))
+        wait_for_receipts(election, election.add_devices(20, region=3))
         election.schedule_close(1)
         payloads = election.withhold_entries(entries.GraceEnded)
         election.world.run_until(lambda: payloads, 2 * GRACE_S)
@@ -185,7 +185,7 @@ def test_two_recoveries_by_one_leader_yield_one_total(sides):
     with ScriptedElection() as election:
         operators = Operators(election)
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24, region=3))
+        wait_for_receipts(election, election.add_devices(20, region=3))
         election.world.run_for(5)
         election.leader.take_over()
         base = election.branches[-1]
@@ -209,7 +209,7 @@ def test_leader_of_a_recovery_drops_no_receipt_that_a_reachable_server_holds(kin
         election.world.run_for(1)
         snapshots = {host: host.disk.create_snapshot() for host in election.list_honest_hosts()[1:]}
         election.leader.archive_lock()
-        base, devices = election.branches[-1], election.add_devices(24, region=3)
+        base, devices = election.branches[-1], election.add_devices(20, region=3)
         wait_for_receipts(election, devices)
         election.leader.take_over()
         for host, snapshot in snapshots.items():
@@ -261,7 +261,7 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         election.crash_server(FIRST_LEADER)
         operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         replicas = [node.context.replica for node in election.list_honest_nodes()]
         assert all(replica.checkpoint.term < dropped.certificate.term for replica in replicas)
         election.world.hosts[FIRST_LEADER].start()
@@ -298,13 +298,13 @@ def test_withheld_commit_is_dropped_only_if_a_view_may_ignore_higher_votes():
 def run_refusals_after_release():
     with ScriptedElection() as election:
         election.wait_until_open()
-        devices = election.add_devices(24, region=FIRST_LEADER)
+        devices = election.add_devices(20, region=FIRST_LEADER)
         send_to_device = DeviceSocket.send_to_device
 
         def replace_receipt(socket, data):
             is_receipt = isinstance(frames.decode_server_frame(data), frames.Counted)
             if is_receipt and socket.host.index == FIRST_LEADER:
-                data = encode(frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+                data = encode(frames.Refused(frames.RefusalReason.NOT_OPEN))
             send_to_device(socket, data)
 
         with patch.object(DeviceSocket, "send_to_device", replace_receipt):

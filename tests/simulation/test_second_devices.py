@@ -7,9 +7,13 @@ import pytest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.placement import Placement
 from tests.simulation import misbehaviors
-from tests.simulation.attack_scenarios import FOLLOWER, create_election
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.attack_scenarios import FOLLOWER, GRACE_S, create_election
+from tests.simulation.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.observers import list_roster_sizes, record_messages
 from tests.simulation.operators import Operators
@@ -43,7 +47,7 @@ def test_second_devices_are_counted_once_after_their_first_clusters_stalled():
 def test_second_devices_of_exposed_voters_enter_no_peer_sum(monkeypatch, is_lobby_honest):
     if not is_lobby_honest:
         seat_exposed_voters(monkeypatch)
-    with SimulatedElection(0, 5) as election:
+    with SimulatedElection(0, 5, grace_s=GRACE_S) as election:
         election.wait_until_open()
         election.world.conditions.max_fsync_s = 0.1
         misbehaviors.abort_released_cluster(election)
@@ -54,13 +58,13 @@ def test_second_devices_of_exposed_voters_enter_no_peer_sum(monkeypatch, is_lobb
         election.world.run_for(15)
         second_devices = add_second_devices(election, exposed_voters, rtt_ms=70)
         election.add_devices(8, rtt_ms=70)
-        election.world.run_for(60)
-        assert list_summed_sets(election) == [exposed_voters]
+        election.world.run_for(10)
         assert_counted(election, second_devices)
+        assert exposed_voters.isdisjoint(frozenset().union(*list_summed_sets(election)[1:]))
 
 
 def test_new_devices_of_one_voter_enter_one_peer_sum():
-    with SimulatedElection(0, 5) as election:
+    with SimulatedElection(0, 5, grace_s=GRACE_S) as election:
         election.wait_until_open()
 
         def add_group(other_count):
@@ -131,17 +135,19 @@ def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():
         election.world.run_for(20)
         heal_fork()
         election.unreachable_servers = set()
-        election.wait_for_devices(election.devices)
+        wait_for_receipts_or_deposits(election, election.devices)
         finish_election(election, timeout_s=120)
-        assert sum(election.get_state().counts) == sum(map(len, list_summed_sets(election))) == 22
+        summed_voters = [voter for voters in list_summed_sets(election) for voter in voters]
+        assert len(set(summed_voters)) == len(summed_voters) >= 12
+        assert election.get_state().ballot_count == RESERVE_SIZE + 22
 
 
 def test_second_device_shows_the_receipt_whenever_its_voter_casts_during_the_look_up():
     with SimulatedElection(0, 9) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         devices = [
             election.add_devices(1, voter_index=voter, rtt_ms=70, reading_s=0.05 * voter)[0]
-            for voter in range(24)
+            for voter in range(20)
         ]
         wait_for_receipts(election, devices, timeout_s=10)

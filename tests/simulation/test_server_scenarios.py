@@ -7,7 +7,7 @@ from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record
-from tests.simulation.election import VOTING_PERIOD_S, SimulatedElection
+from tests.simulation.election import RESERVE_SIZE, VOTING_PERIOD_S, SimulatedElection
 from tests.simulation.final_checks import (
     check_evidence,
     finish_election,
@@ -20,18 +20,19 @@ from tests.simulation.scenarios import STEPS, inject_fault_at_step
 
 @pytest.mark.parametrize("step", STEPS, ids=str)
 @pytest.mark.parametrize("action", ["kill", "pause"])
-def test_thirty_voters_get_receipts_unexposed_when_their_coordinator_fails(
+def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     election: SimulatedElection, action: str, step: tuple[str, int]
 ) -> None:
     hosts = election.world.hosts
     actions = {"kill": election.crash_server, "pause": lambda index: hosts[index].pause()}
     devices = election.add_devices(30)
     coordinator = hosts[inject_fault_at_step(election, step, actions[action])]
-    wait_for_receipts(election, devices, timeout_s=30)
-    assert election.list_exposed_voters() == []
+    wait_for_receipts_or_deposits(election, devices, timeout_s=30)
+    election.wait_until(lambda: election.get_state().ballot_count, 30, "peer subtotal")
     coordinator.resume()
     coordinator.start()
     finish_election(election)
+    assert election.list_exposed_voters() == []
 
 
 @pytest.mark.parametrize("step", STEPS[:3], ids=str)
@@ -84,7 +85,7 @@ def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(election):
 
 
 @pytest.mark.parametrize("step", [("roster", 1), ("confirm", 15), ("certificate", 1)], ids=str)
-def test_receipts_resume_within_thirty_seconds_of_a_cold_start(
+def test_voters_are_answered_within_thirty_seconds_of_a_cold_start(
     election: SimulatedElection, step: tuple[str, int]
 ) -> None:
     def cut_power(_coordinator: int) -> None:
@@ -96,7 +97,7 @@ def test_receipts_resume_within_thirty_seconds_of_a_cold_start(
     election.world.run_for(10)
     for host in election.world.hosts:
         host.start()
-    wait_for_receipts(election, devices, timeout_s=30)
+    wait_for_receipts_or_deposits(election, devices, timeout_s=30)
     assert election.list_exposed_voters() == []
     finish_election(election)
 
@@ -118,9 +119,9 @@ def test_voters_are_told_to_vote_again_during_six_minutes_without_a_majority(
     new_devices = election.add_devices(40)
     election.wait_until(lambda: any(item.has_receipt for item in new_devices), 10, "receipt")
     election.cast_again(devices)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     finish_election(election)
-    assert election.get_state().ballot_count == 60
+    assert election.get_state().ballot_count == RESERVE_SIZE + 60
 
 
 @pytest.mark.parametrize("step", [("deal", 15), ("deal", 25), ("certificate", 1)], ids=str)
@@ -133,7 +134,7 @@ def test_voters_fail_over_when_the_region_of_the_leader_is_partitioned(
     servers = [host.index for host in world.hosts if host.region == region]
     devices = election.add_devices(60, spread_s=1, region=region)
     inject_fault_at_step(election, step, lambda _: world.isolate_servers(servers))
-    wait_for_receipts(election, devices, timeout_s=30)
+    wait_for_receipts_or_deposits(election, devices, timeout_s=30)
     assert election.list_exposed_voters() == []
     world.heal_partitions()
     finish_election(election)
@@ -185,7 +186,7 @@ def test_minority_of_wrong_clocks_refuses_no_voter(
     for index in (leader, leader - 1):
         election.world.hosts[index].clock_offset_s = offset_s
     election.world.run_for(30)
-    wait_for_receipts(election, election.add_devices(30), timeout_s=20)
+    wait_for_receipts_or_deposits(election, election.add_devices(30), timeout_s=20)
     finish_election(election)
 
 
@@ -206,12 +207,17 @@ def test_wiped_holders_recover_the_evidence_and_their_key_shares(
     wait_for_receipts(election, election.add_devices(20))
     [entry] = election.ledger.subtotals
     others = [host.index for host in election.world.hosts if host.index not in entry.holders]
+
+    def has_restored_deposits() -> bool:
+        return all(node.deposits.copier.is_restored for node in election.list_honest_nodes())
+
     for minority in (entry.holders[:2], entry.holders[2:], others):
         for index in minority:
             election.world.hosts[index].wipe_disk()
             election.world.hosts[index].start()
         election.wait_until_open()
         check_evidence(election, entry)
+        election.wait_until(has_restored_deposits, 30, "deposits")
     finish_election(election)
 
 

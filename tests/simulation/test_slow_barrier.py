@@ -27,7 +27,7 @@ def test_read_barriers_pass_while_ballots_commit(fsync_s):
 def test_repeated_receipt_waits_for_no_commit():
     with SimulatedElection(seed=0, server_count=5) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(24))
+        wait_for_receipts(election, election.add_devices(20))
         world, hello = election.world, election.create_hello(0)
         for host in world.hosts:
             host.extra_fsync_s = 2

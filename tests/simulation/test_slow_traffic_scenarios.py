@@ -2,17 +2,23 @@
 
 import pytest
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.frames import Certificate
 from tests.simulation.device_network import DeviceNetwork
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import (
     finish_election,
-    wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
 from tests.simulation.observers import list_roster_sizes
 from tests.simulation.outages import end_outage, start_outage
 from tests.simulation.scenarios import assert_counted
+
+
+@pytest.fixture
+def grace_s():
+    """These faults last for minutes after the closing time."""
+    return DEFAULT_GRACE_S
 
 
 @pytest.mark.parametrize("action", ["kill", "pause", "partition", "power_loss"])
@@ -81,7 +87,7 @@ def test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close(
     election.world.run_for(outage_s)
     end_outage(election)
     election.wait_until_open()
-    wait_for_receipts(election, devices)
+    assert_counted(election, devices)
 
 
 def test_voter_who_returns_during_the_cluster_that_it_missed_is_counted(election, monkeypatch):

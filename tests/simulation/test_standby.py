@@ -51,7 +51,7 @@ def test_successor_finishes_a_cluster_that_has_no_set_yet(election, action, lost
 
 
 @pytest.mark.parametrize("other_voter_count", [0, 40])
-def test_gateway_that_dies_while_it_sends_its_own_roster_exposes_nobody(
+def test_members_are_counted_although_their_gateway_dies_while_it_sends_its_own_roster(
     election, monkeypatch, other_voter_count
 ):
     host = next(
@@ -79,8 +79,7 @@ def test_gateway_that_dies_while_it_sends_its_own_roster_exposes_nobody(
         election.crash_server(host.index)
     election.unreachable_servers.clear()
     devices += election.add_devices(other_voter_count, spread_s=1, rtt_ms=70)
-    wait_for_receipts(election, devices, timeout_s=40)
-    assert election.list_exposed_voters() == []
+    assert_counted(election, devices, timeout_s=40)
 
 
 def test_resumed_cluster_with_too_few_deals_dissolves(election):

@@ -77,7 +77,7 @@ def test_roster_with_half_of_its_members_on_a_failed_gateway_is_seated_again(
     election.world.run_until(lambda: starts, 60, poll_interval_s=0.001)
     cancellations = record_messages(election, CancelRoster)
     election.crash_server(failed_server, is_power_loss=True)
-    wait_for_receipts(election, election.devices, timeout_s=25)
+    assert_counted(election, election.devices, timeout_s=25)
     assert (len(cancellations), list_roster_sizes(election)) == (int(is_coordinator_alive), [20])
     assert election.list_exposed_voters() == []
 

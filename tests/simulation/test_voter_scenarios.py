@@ -8,7 +8,11 @@ from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.simulation.device_socket import DeviceSocket
 from tests.simulation.election import RESERVE_SIZE, SimulatedDevice, SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 
 PROTOCOL_FRAME_COUNT = 8
 
@@ -35,12 +39,12 @@ def count_attempts(devices: list[SimulatedDevice]) -> set[int]:
     ],
     ids=str,
 )
-def test_every_voter_of_a_burst_gets_a_receipt(
+def test_every_voter_of_a_burst_is_counted(
     election: SimulatedElection, regional_counts: tuple[int, ...]
 ) -> None:
     for region, count in enumerate(regional_counts):
         election.add_devices(count, spread_s=1, region=region)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + sum(regional_counts)
 
@@ -59,7 +63,7 @@ def test_vanishing_devices_cost_their_clustermates_no_second_attempt(
     election: SimulatedElection, frame_count: int
 ) -> None:
     dropouts = election.add_devices(3, vanish_at=frame_count / PROTOCOL_FRAME_COUNT)
-    clustermates = election.add_devices(22)
+    clustermates = election.add_devices(17)
     wait_for_receipts(election, clustermates, timeout_s=20)
     assert count_attempts(clustermates) == {1}
     finish_election(election)
@@ -84,10 +88,10 @@ def test_device_resumes_from_its_stored_state_after_any_frame(
 def test_voter_on_a_hundred_devices_is_counted_once(election: SimulatedElection) -> None:
     duplicates = election.add_devices(100, spread_s=1, voter_index=0)
     clustermates = election.add_devices(24, spread_s=1)
-    wait_for_receipts(election, election.devices, timeout_s=60)
+    wait_for_receipts_or_deposits(election, election.devices, timeout_s=60)
+    finish_election(election)
     assert [device.result.outcome for device in duplicates].count(Outcome.RECEIPT) == 1
     assert count_attempts(clustermates) == {1}
-    finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + 25
 
 
@@ -97,7 +101,7 @@ def test_malicious_devices_neither_block_nor_expose_honest_voters(
 ) -> None:
     election.add_devices(2, behavior=behavior)
     honest_devices = election.add_devices(24)
-    wait_for_receipts(election, honest_devices)
+    wait_for_receipts_or_deposits(election, honest_devices)
     assert election.list_exposed_voters() == []
     finish_election(election)
 
@@ -115,11 +119,11 @@ def test_invented_cluster_ids_of_one_voter_are_adopted_at_a_bounded_rate(
 
 
 @pytest.mark.parametrize("server_count", [4])
-def test_six_voters_a_minute_get_receipts(election: SimulatedElection) -> None:
+def test_six_voters_a_minute_are_counted(election: SimulatedElection) -> None:
     for index in range(50):
         election.add_devices(1, vanish_at=0.25 if index in (4, 20) else None)
         election.world.run_for(10)
-    wait_for_receipts(election, election.devices[:30])
+    wait_for_receipts_or_deposits(election, election.devices[:30])
     finish_election(election)
 
 
@@ -132,7 +136,7 @@ def test_six_voters_a_minute_leave_no_remainder_at_close(
     for _ in range(voter_count):
         election.add_devices(1)
         election.world.run_for(10)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     finish_election(election)
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.timing import ROOT_TURN_S
@@ -33,6 +34,7 @@ def test_five_voters_after_a_pause_in_the_traffic_are_counted(election, pause_s)
     assert_counted(election, add_voters(election, 5))
 
 
+@pytest.mark.parametrize("grace_s", [DEFAULT_GRACE_S])
 def test_member_who_is_offline_for_a_minute_in_the_last_cluster_is_counted(election, network):
     election.schedule_close(5)
     devices = add_voters(election, 12)
