@@ -3,7 +3,8 @@
 from random import Random
 from types import SimpleNamespace
 
-from ruvera.consensus.replica import Replica, initialize_storage
+from ruvera.consensus.replica import Replica
+from ruvera.consensus.store import initialize_storage
 from ruvera.election.entries import ClusterOpened, decode_entry, encode_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.connectivity import ConnectivityMonitor

@@ -19,13 +19,12 @@ from ruvera.node.lifecycle.key_generation import KeyGeneration
 from ruvera.node.lifecycle.statements import Statement, StatementBatch
 from ruvera.runtime import Table
 from tests.node.ceremony import Ceremony
-from tests.support.ledgers import add_signature, add_statements
+from tests.support.ledgers import add_statements
 
 CLOSE_S = 40
 GRACE_END_S = 46
 # The times in docs/key-and-close.md. They are not imported, so that a change fails here.
 MIN_ABORT_AGE_S = 20
-CLOSING_ABORT_AGE_S = 60
 OTHER_ROOT = b"o" * 32
 
 
@@ -42,11 +41,10 @@ def ceremony(server_count):
 
 
 def open_cluster(ceremony):
-    """Return the subtotal entry of a new cluster, and its coordinator's abort request."""
+    """Return the subtotal entry of a new cluster."""
     opened, committed = ceremony.create_cluster_entries(ceremony.create_subtotal(range(10), 10))
     ceremony.commit_entries(opened)
-    request = entries.AbortRequested(opened.cluster_id, 0, absent_voters=(7,))
-    return committed, add_signature(ceremony.election, request, 0)
+    return committed
 
 
 def replace_leader(ceremony):
@@ -86,18 +84,18 @@ def test_followers_close_if_the_leader_collects_no_statements(ceremony):
 
 def test_close_waits_for_the_subtotal_of_an_open_cluster(ceremony):
     ceremony.run_until_time(GRACE_END_S - 1)
-    committed, _ = open_cluster(ceremony)
-    ceremony.world.run_for(CLOSING_ABORT_AGE_S - 2)
+    committed = open_cluster(ceremony)
+    ceremony.world.run_for(MIN_ABORT_AGE_S - 2)
     assert all(store.record.root is None for store in ceremony.closing_stores)
     ceremony.commit_entries(committed)
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=3)
     assert ceremony.get_distinct_counts() == {(0, 10)}
 
 
-def test_stalled_cluster_delays_the_close_by_at_most_a_minute(ceremony):
+def test_stalled_cluster_delays_the_close_by_twenty_seconds(ceremony):
     ceremony.run_until_time(GRACE_END_S - 1)
     open_cluster(ceremony)
-    ceremony.world.run_for(CLOSING_ABORT_AGE_S - 1)
+    ceremony.world.run_for(MIN_ABORT_AGE_S - 1)
     assert ceremony.wait_for_leader().lifecycle.describe_blocker().endswith("1 open cluster")
     ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=4)
     assert ceremony.get_distinct_counts() == {(0, 0)}
@@ -105,7 +103,7 @@ def test_stalled_cluster_delays_the_close_by_at_most_a_minute(ceremony):
 
 def test_ledger_outage_does_not_age_an_open_cluster(ceremony):
     ceremony.run_until_time(GRACE_END_S - 1)
-    committed, _ = open_cluster(ceremony)
+    committed = open_cluster(ceremony)
     ceremony.world.run_for(3)
     for host in ceremony.hosts:
         ceremony.world.isolate_servers([host.index])
@@ -117,21 +115,17 @@ def test_ledger_outage_does_not_age_an_open_cluster(ceremony):
     assert ceremony.get_distinct_counts() == {(0, 10)}
 
 
-def test_cluster_is_aborted_only_on_request_and_at_the_minimum_age(ceremony):
-    open_cluster(ceremony)
-    _, request = open_cluster(ceremony)
-    ceremony.commit_entries(request)
+def test_cluster_is_aborted_at_the_minimum_age(ceremony):
+    committed = open_cluster(ceremony)
     ceremony.world.run_for(MIN_ABORT_AGE_S - 1)
     assert not ceremony.list_entries(ClusterAborted)
     ceremony.world.run_for(3)
     [abort] = ceremony.list_entries(ClusterAborted)
-    assert (abort.cluster_id, abort.absent_voters) == (request.cluster_id, (7,))
-    assert len(ceremony.wait_for_leader().state.open_clusters) == 1
+    assert abort.cluster_id == committed.subtotal.cluster_id
 
 
 def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
-    committed, request = open_cluster(ceremony)
-    ceremony.commit_entries(request)
+    committed = open_cluster(ceremony)
     ceremony.world.run_for(MIN_ABORT_AGE_S - 4)
     replace_leader(ceremony)
     ceremony.world.run_for(MIN_ABORT_AGE_S - 4)
@@ -141,7 +135,7 @@ def test_next_leader_has_the_time_to_commit_a_withheld_subtotal(ceremony):
 
 @pytest.mark.parametrize("server_count", [6])
 def test_repeated_leader_changes_do_not_prevent_an_abort(ceremony):
-    ceremony.commit_entries(open_cluster(ceremony)[1])
+    open_cluster(ceremony)
     for _ in range(2):
         ceremony.world.run_for(1)
         ceremony.list_hosts_from_leader()[0].crash()

@@ -13,11 +13,11 @@ from ruvera.ledger.ticks import MAX_GRACE_PAUSE_S, VOTING_TICK_INTERVAL_S, TimeR
 from ruvera.node.lifecycle.clock import (
     EXTENSION_WINDOW_S,
     MAX_EXTENSION_WINDOW_COUNT,
-    Period,
     compute_extension_deadline_s,
 )
 from ruvera.node.lifecycle.majority_time import LASTING_READING_COUNT, TimeReply
 from ruvera.node.lifecycle.ticker import Ticker
+from ruvera.protocol.frames import Period
 from ruvera.serialization import Decoder, encode
 from tests.node.ceremony import Ceremony
 from tests.simulation.election import SimulatedElection

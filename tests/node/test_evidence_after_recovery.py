@@ -70,7 +70,7 @@ def test_subtotal_that_is_submitted_again_has_evidence_only_with_a_mirror(electi
         submit_entry(election, 0, entry)
         fetch_evidence(election, 1, entry)  # Its attesters notice that they lack it.
         election.world.run_for(10)
-    assert election.get_state().ballot_count == 24
+    assert election.get_state().ballot_count == 20
     assert (fetch_evidence(election, 1, entry) is not None) == has_mirror
 
 
@@ -95,7 +95,7 @@ def test_counted_subtotal_verifies_after_a_recovery_from_one_disk_if_a_copy_exis
         operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
         election.world.run_for(REPAIR_TIME_S)
-        assert election.get_state().ballot_count == 24
+        assert election.get_state().ballot_count == 20
         evidence = fetch_evidence(election, intact_host.index, entry)
         assert (evidence is None) == (source is None)
         if evidence is not None:

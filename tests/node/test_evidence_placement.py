@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.messages import Submit
 from ruvera.election.entries import SubtotalCommitted, try_decode_entry
+from ruvera.election.limits import compute_max_subtotal_bytes
 from ruvera.node.evidence import repair
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import (
@@ -207,7 +208,10 @@ def test_spare_holders_that_replace_a_silent_region_attest_without_a_second_retr
 def test_submitter_keeps_nothing_from_other_servers_or_of_an_oversized_entry(election):
     entry = commit_subtotal(election)
     open_cluster(election, coordinator=1)
-    hosts, oversized = election.world.hosts, replace(entry, holders=(1,) * 9000)
+    hosts, oversized = (
+        election.world.hosts,
+        replace(entry, holders=(1,) * compute_max_subtotal_bytes(election.manifest)),
+    )
     hosts[3].runtime.send(0, AttestationCopy(CLUSTER_ID, bytes(64), entry))
     hosts[1].runtime.send(3, AttestationCopy(CLUSTER_ID, bytes(64), entry))
     hosts[1].runtime.send(0, AttestationCopy(CLUSTER_ID, bytes(64), oversized))

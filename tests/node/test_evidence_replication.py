@@ -24,14 +24,14 @@ def test_retry_adds_one_verification_for_each_missing_attestation(
             lost_messages.append(message)
         return not lost_messages
 
-    with SimulatedElection(seed=0, server_count=9) as election:
+    with SimulatedElection(seed=0, server_count=9, grace_s=30) as election:
         election.wait_until_open()
         election.world.message_filters.append(drop_one_acknowledgement)
         original = VerifiedDraft.verify_completion
         with patch.object(
             VerifiedDraft, "verify_completion", autospec=True, side_effect=original
         ) as verify_completion:
-            wait_for_receipts(election, election.add_devices(25), timeout_s=30)
+            wait_for_receipts(election, election.add_devices(20), timeout_s=30)
         assert lost_messages
         assert verify_completion.call_count == expected_count
         finish_election(election)

@@ -15,6 +15,7 @@ from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.support.amendments import sign_next_amendment
@@ -37,7 +38,7 @@ def election(server_count):
 
 
 def commit_subtotal(election):
-    wait_for_receipts(election, election.add_devices(24, rtt_ms=70, region=0), timeout_s=60)
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70, region=0), timeout_s=60)
     election.world.run_for(1)
     return election.ledger.subtotals[0]
 
@@ -55,11 +56,13 @@ def open_cluster(election, coordinator, cluster_id=CLUSTER_ID):
 
 
 def send_messages(election, sender, *messages):
-    """Send `messages` to server 0, and return all that it has stored afterwards."""
+    """Send `messages` to server 0, and return the evidence that it has stored afterwards."""
     for message in messages:
         election.world.hosts[sender].runtime.send(0, message)
     election.world.run_for(0.5)
-    return election.world.hosts[0].disk.list_values(Table.EVIDENCE)
+    values = election.world.hosts[0].disk.list_values(Table.EVIDENCE)
+    deposits = {encode(item.frame) for item in election.deposits.deposits.values()}
+    return [value for value in values if value not in deposits]
 
 
 def record_acknowledgements(election):
@@ -193,7 +196,7 @@ def test_invalid_completion_is_not_attested(election):
 
     acknowledgements = record_acknowledgements(election)
     world.message_filters.append(replace_completion)
-    election.add_devices(24, rtt_ms=70, region=0)
+    election.add_devices(20, rtt_ms=70, region=0)
     world.run_for(10)
     assert any(item.is_complete for item in acknowledgements)
     assert not any(item.attestation for item in acknowledgements)
@@ -226,7 +229,7 @@ def test_certificate_waits_until_the_draft_is_durable_on_a_second_server(electio
 
     world.message_filters.append(replace_acknowledgement)
     election.frame_observers.append(record_certificate)
-    devices = election.add_devices(24, rtt_ms=70, region=0)
+    devices = election.add_devices(20, rtt_ms=70, region=0)
     election.wait_until(lambda: forged_cluster_ids, 30, "acknowledgement")
     world.run_for(3)
     assert certificates == []
