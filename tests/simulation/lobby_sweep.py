@@ -5,14 +5,14 @@ from math import ceil, log1p
 from random import Random
 from typing import Literal
 
-from ruvera.election.limits import MIN_SET_SIZE
-from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import finish_election, wait_for_receipts_or_deposits
 from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.standing_election import StandingElection
 
 SERVER_COUNT = 5
 MEAN_GROUP_SIZE = 5
 READING_S = 3.0
-RESULT_TIMEOUT_S = 330
+GRACE_S = 15
 
 
 @dataclass(frozen=True)
@@ -26,14 +26,6 @@ class Pattern:
     def __str__(self) -> str:
         rate = f"-{self.rate:g}" if self.rate else ""
         return f"{self.kind}{rate}{'-vanishing' if self.vanishing_share else ''}"
-
-
-@dataclass(frozen=True)
-class SweepRun:
-    """The connected voters without a receipt, and the others' waits since their cast or outage."""
-
-    stranded_count: int
-    waits_s: list[float]
 
 
 def generate_burst(rng: Random, voter_count: int, start_s: float = 0) -> list[float]:
@@ -70,12 +62,13 @@ def generate_casts(pattern: Pattern, rng: Random, seed: int) -> list[float]:
             return [rng.uniform(0, 300) for _ in range(30)]
 
 
-def run_pattern(pattern: Pattern, seed: int) -> SweepRun:
-    """Run one election until every device has a result."""
+def run_pattern(pattern: Pattern, seed: int) -> list[float]:
+    """Require that every connected voter is counted, and return how long each had to stay."""
     rng = Random(f"{pattern}/{seed}")
-    with SimulatedElection(seed, SERVER_COUNT) as election:
+    with StandingElection(seed, SERVER_COUNT, grace_s=GRACE_S) as election:
         world = election.world
         election.wait_until_open()
+        election.schedule_close(1500)  # Within 30 minutes of the close, the reserve is never spent.
         world.run_for(rng.uniform(0, 30))  # The root moves at any point of the traffic.
         times_s = generate_casts(pattern, rng, seed)
         for time_s in times_s:
@@ -87,8 +80,11 @@ def run_pattern(pattern: Pattern, seed: int) -> SweepRun:
             world.run_for(rng.uniform(20, 255))
             end_outage(election)
         start_s = world.now_s
-        election.wait_for_devices(election.devices, max(times_s) + RESULT_TIMEOUT_S)
         devices = [device for device in election.devices if device.row.vanish_at is None]
-        counted = [device for device in devices if device.has_receipt]
-        waits_s = [device.finish_s - max(device.row.arrival_s, start_s) for device in counted]
-        return SweepRun(len(devices) - len(counted) if len(devices) >= MIN_SET_SIZE else 0, waits_s)
+        wait_for_receipts_or_deposits(election, devices, max(times_s) + 30)
+        stays_s = [
+            (device.deposit_s or device.finish_s) - max(device.row.arrival_s, start_s)
+            for device in devices
+        ]
+        assert not finish_election(election)
+        return stays_s

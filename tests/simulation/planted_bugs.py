@@ -13,6 +13,7 @@ from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
+from ruvera.node.gateway.cast_deposits import CastDeposits
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -89,13 +90,17 @@ def confirm_two_sets() -> Patch:
 
 @contextmanager
 def omit_freshness_rule() -> Iterator[None]:
-    """Treat every voter as unexposed."""
+    """Let a device forget its sum, and so deposit as exclusive on any gateway's request."""
 
     def start_attempt(original: Callable, device: Device) -> None:
         device._state.exposure_count = 0
         original(device)
 
-    with _wrap_function(Device, "_start_attempt", start_attempt):
+    with (
+        _wrap_function(Device, "_start_attempt", start_attempt),
+        patch.object(CastDeposits, "_is_exclusive_due", lambda *_: True),
+        patch("ruvera.node.gateway.cast_deposits.REQUEST_DELAY_S", 10),
+    ):
         yield
 
 

@@ -52,13 +52,14 @@ def test_busy_gateway_forwards_no_frame_and_strands_no_remainder(
     wait_for_receipts_or_deposits(election, election.devices, timeout_s=12)
     # The gateway reaches LOCAL_TICKET_RATE at voter 140. The last 36 may be the remainder.
     assert forwarded_voters.isdisjoint(range(145, voter_count - 36))
+    monkeypatch.undo()  # The receipt of a set needs other servers' agreement.
     finish_election(election)
 
 
 @pytest.mark.usefixtures("local_clusters")
 @pytest.mark.parametrize("close_delay_s", [1, 6])
 @pytest.mark.parametrize("server_count", [9])
-def test_surge_without_lobby_reserves_strands_no_voter(
+def test_surge_strands_no_voter(
     election: SimulatedElection, monkeypatch: pytest.MonkeyPatch, close_delay_s: float
 ) -> None:
     monkeypatch.setattr(placement.Placement, "is_surging", lambda _: True)

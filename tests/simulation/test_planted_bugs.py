@@ -4,24 +4,26 @@ import pytest
 
 from tests.simulation import misbehaviors
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.planted_bugs import PLANTED_BUGS
 from tests.simulation.violations import ViolationError
 
 EXPECTED_VIOLATIONS = {
     "acknowledge_before_fsync": "P1: entry .* is durable only on servers",
     "commit_with_minority": "P1: entry .* is durable only on servers",
-    "expose_counted_voters": "exposure: voters .* have more exposures than aborts",
     "issue_receipt_for_rejected_entry": "P1: voter .* got a receipt for a rejected entry",
     "vote_before_rejoin": "P8: server .* voted as a member without committed entry",
     "omit_overlap_check": "P3: stored sets overlap",
     "confirm_two_sets": "P2: voter .* confirmed two sets",
-    "omit_freshness_rule": "P2: sums permit differencing",
+    "omit_freshness_rule": "P2: voter .* is in a peer sum, but claims otherwise",
 }
 
 
 def run_provoking_election(extra_fsync_s: float = 0.0) -> None:
-    with SimulatedElection(seed=0, server_count=5) as election:
+    with SimulatedElection(seed=0, server_count=5, grace_s=30) as election:
         world = election.world
         world.conditions.max_fsync_s = 0.1
         for host in world.hosts[2:]:
@@ -31,8 +33,8 @@ def run_provoking_election(extra_fsync_s: float = 0.0) -> None:
         misbehaviors.abort_released_cluster(election)
         election.add_devices(22)
         world.run_for(15)
-        election.add_devices(160, spread_s=1)  # Each exposed voter needs four, and spares.
-        wait_for_receipts(election, election.devices)
+        election.add_devices(40, spread_s=1)
+        wait_for_receipts_or_deposits(election, election.devices)
         misbehaviors.resubmit_counted_ballots(election)
         world.run_for(2)
 
