@@ -118,7 +118,9 @@ def test_twelve_online_and_six_postal_voters_reach_a_quorum_of_fifteen(run_comma
     assert "paper ballots of 7 postal voters" in run_command(f"status {ELECTION}", 3).stdout
     write_members("paper.csv", [*range(20, 25), 27])
     assert "may have voted online: 'M27'" in run_command(COUNT_COMMAND, 1).stderr
+    assert "'M27'" in run_command(f"postal check paper.csv {OPTIONS}", 1).stderr
     write_members("paper.csv", range(20, 25))
+    assert "all 5 listed members" in run_command(f"postal check paper.csv {OPTIONS}").stdout
     assert "has only 5 postal voters" in run_command(COUNT_COMMAND, 1).stderr
     write_members("paper.csv", range(20, 26))
     assert "are encrypted" in run_command(COUNT_COMMAND).stdout

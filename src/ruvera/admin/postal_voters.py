@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import replace
 from pathlib import Path
 from secrets import token_bytes
 
@@ -35,6 +36,7 @@ def find_listed_members(
     Raise an InputError that names the lines of those who are no members.
     """
     fold_id = codes.identity_rule.fold_id
+    options = replace(options, case_sensitive_ids=log.manifest.case_sensitive_ids)
     with open_member_list(path, options) as members:
         if members.columns.is_email_the_id and not codes.is_email_the_id:
             raise InputError(

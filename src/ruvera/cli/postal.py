@@ -113,6 +113,24 @@ def _generate_online_rows(
         yield [*map(escape_cell, astuple(rows[voter].member)), VotedFlag(flag).name.lower()]
 
 
+@postal_group.command("check")
+@add_member_list_parameters
+@manifest_option
+@codes_option
+def check_voters(
+    members_path: Path, read_options: ReadOptions, manifest: Manifest, codes: CodesFile
+) -> None:
+    """Before opening their envelopes, check that all members in FILE are still marked."""
+    is_final = query_api(manifest, None, fetch_decision_status).has_grace_ended
+    log = open_ledger_source(manifest).get_amendments()
+    voter_count = _count_paper_voters(log, members_path, read_options, codes)
+    click.echo(
+        f"Marked, and without an online ballot: all {format_count(voter_count, 'listed member')}."
+    )
+    if not is_final:
+        click.echo("The grace has not ended, so this can still change. Repeat the check after it.")
+
+
 @postal_group.command("template")
 @manifest_option
 @click.option("--output", "output_path", required=True, type=FILE, help="New TOML file.")
@@ -153,7 +171,12 @@ def count_paper(
     if status.online_ballot_count is None:
         raise InputError("the last online ballots are still being counted; see `ruvera status`")
     log = open_ledger_source(manifest).get_amendments()
-    _check_paper_voters(log, members_path, read_options, codes, tally.ballot_count)
+    voter_count = _count_paper_voters(log, members_path, read_options, codes)
+    if tally.ballot_count > voter_count:
+        raise InputError(
+            f"the totals have {format_count(tally.ballot_count, 'ballot')}, but {members_path} has "
+            f"only {format_count(voter_count, 'postal voter')}"
+        )
     _print_totals(manifest, tally)
     paper_status = paper.select_paper_status(tally.ballot_count, status.online_ballot_count)
     click.echo(_EFFECTS[paper_status])
@@ -220,26 +243,22 @@ def _check_is_awaiting_paper(status: DecisionStatus) -> None:
         raise InputError("the grace has not ended, and the close waits for paper only after it")
 
 
-def _check_paper_voters(
-    log: AmendmentLog, path: Path, options: ReadOptions, codes: CodesFile, ballot_count: int
-) -> None:
-    """Require that `log` marks each member in `path`, so that none is counted online too.
+def _count_paper_voters(
+    log: AmendmentLog, path: Path, options: ReadOptions, codes: CodesFile
+) -> int:
+    """Return the number of members in `path`. Raise InputError unless `log` marks each.
 
-    A reissue clears a mark, and a recovery can drop one. The entry signs the digest of `log`.
+    A reissue clears a mark, and a recovery can drop one. That member may be counted online.
     """
     rows = find_listed_members(path, options, codes, log)
     if unmarked := sorted(rows.keys() - log.postal_voters):
         member_ids = (repr(rows[voter].member.member_id) for voter in unmarked[:MAX_LISTED_ROWS])
         raise InputError(
             f"{path} has {format_count(len(unmarked), 'member')} without a postal mark, who may "
-            f"have voted online: {', '.join(member_ids)}. Remove them from the file, and their "
-            "paper ballots from the totals"
+            f"have voted online: {', '.join(member_ids)}. Remove them from the file, and do not "
+            "count their paper ballots"
         )
-    if ballot_count > len(rows):
-        raise InputError(
-            f"the totals have {format_count(ballot_count, 'ballot')}, but {path} has only "
-            f"{format_count(len(rows), 'postal voter')}"
-        )
+    return len(rows)
 
 
 def _print_totals(manifest: Manifest, tally: Tally) -> None:
