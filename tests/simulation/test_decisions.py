@@ -166,6 +166,8 @@ def test_cancellation_under_load_tells_every_voter_and_decrypts_nothing(seed):
             *election.add_devices(1, voter_index=counted_devices[0].row.voter_index),
             *election.add_devices(1, reading_s=1, voter_index=counted_devices[1].row.voter_index),
         ]
+        election.cast_again(counted_devices[2:])
+        returning_devices += counted_devices[2:]
         election.wait_for_devices(returning_devices, 20)
         assert {device.result.reason for device in returning_devices} == {"cancelled"}
         election.schedule_close()

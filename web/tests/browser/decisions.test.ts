@@ -9,7 +9,7 @@ import { runRuvera } from "../support/python.ts";
 const REASON = "Wrong <b>question</b>";
 const SERVER_INDEXES = [0, 1, 2, 3, 4];
 
-const { browser, election } = await startSuite();
+const { browser, election } = await startSuite({ mode: "deposits" });
 
 test("a postal voter is told why the code is disabled", async () => {
   const [page, voter] = [await openDevice(browser), election.allocateVoter()];
