@@ -12,9 +12,10 @@ MANIFEST = create_test_election(3, 10, trustee_count=4).manifest
 FIRST, SECOND = MANIFEST.trustees[:2]
 
 
-def test_file_has_the_trustees_only_if_there_are_any():
+def test_manifest_requires_trustees():
     assert decode_manifest(encode_manifest(MANIFEST)) == MANIFEST
-    assert b"trustee" not in encode_manifest(replace(MANIFEST, trustees=(), trustee_threshold=0))
+    with pytest.raises(InputError, match="needs 2 to 15 trustees, got 0"):
+        replace(MANIFEST, trustees=(), trustee_threshold=0)
 
 
 @pytest.mark.parametrize(

@@ -68,12 +68,11 @@ def fuzz_server_frames(rng: Random) -> Iterator[None]:
     dissolved = ScriptedCluster(voters)
     dissolved.collect_deals()
     dissolved.broadcast_frame(frames.Poll(dissolved.cluster_id))
-    draft = dissolved.deals.build_draft(range(1, 12))
     for frame in (
-        dissolved.deals.build_dealer_commitments(draft, 1),
+        frames.DepositRequest(is_exclusive=False),
         frames.Waiting(1000, True),
         frames.RetryAfter(1000),
-        frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS),
+        frames.Refused(frames.RefusalReason.WRONG_CODE),
     ):
         corpus.append((voters[0].state, frame))
     dissolved.abort_cluster(dissolved.collect_dissolves())
@@ -131,7 +130,10 @@ def record_peer_messages() -> dict[type, bytes]:
         election.world.message_filters.append(
             lambda _sender, _receiver, message: messages.setdefault(type(message), encode(message))
         )
-        election.wait_for_devices(election.add_devices(25))
+        election.wait_until_open()
+        election.start_trustees()
+        election.add_devices(25)
+        election.world.run_for(10)
         election.world.hosts[election.find_leader()].wipe_disk()
         for host in election.world.hosts:
             host.start()

@@ -5,7 +5,6 @@ from msgspec.structs import astuple, replace
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import (
-    AbortRequested,
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
@@ -13,6 +12,7 @@ from ruvera.election.entries import (
     TermStarted,
 )
 from ruvera.election.limits import compute_dissolve_quorum
+from tests.support.deposit_ledgers import count_in_last_set
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, open_ledger
 
@@ -77,7 +77,7 @@ def test_subtotal_counts_its_voters_once_and_frees_the_others(ledger):
     state = ledger.state
     assert (state.ballot_count, list(state.subtotal_indexes)) == (10, [index])
     assert [state.get_receipt_index(voter) for voter in (0, 10)] == [index, None]
-    assert [state.get_absence_count(voter) for voter in (0, 10)] == [0, 1]
+    assert [state.deposits.has_failed_reservation(voter) for voter in (0, 10)] == [False, True]
     assert state.is_free(10)
 
 
@@ -94,13 +94,6 @@ def test_overlapping_set_is_refused(ledger):
     verdict = commit_subtotal(ledger, cluster_id, range(9, 30))
     assert verdict.rejection == Rejection.VOTER_NOT_RESERVED
     assert commit_subtotal(ledger, cluster_id, range(10, 30)).is_accepted
-
-
-def test_exposure_count_is_the_larger_of_the_recorded_and_the_stated_one(ledger):
-    ledger.state.exposures.counts[0] = 2
-    counts = [ledger.state.get_exposure_count(0, stated_count) for stated_count in (0, 1, 3)]
-    assert counts == [2, 2, 3]
-    assert ledger.state.get_exposure_count(10, 0) == 0
 
 
 def test_subtotal_after_an_abort_is_refused(ledger):
@@ -125,6 +118,7 @@ def test_only_a_valid_dissolve_proof_dissolves(ledger, case):
     assert verdict.is_accepted
     assert ledger.state.is_free(0)
     assert verdict.is_dissolved == (case == "valid")
+    assert ledger.state.deposits.is_exposed(0) == (case != "valid")
 
 
 def test_subtotal_needs_three_distinct_attestations_of_its_content(ledger):
@@ -185,12 +179,12 @@ def test_reassigning_an_unknown_cluster_fences_its_opening(ledger):
     assert abort_cluster(ledger, CLUSTER_ID).is_accepted
 
 
-def test_incident_counts_apply_only_to_reserved_voters():
-    ledger = open_ledger(create_test_election(4, 60))  # f is 0, so there is no budget.
-    for expected in range(1, 300):
-        ledger.append_entry(ClusterAborted(ledger.open_cluster([0, 1]), None, (0, 0, 2), (1, 999)))
-        assert [ledger.state.get_absence_count(voter) for voter in range(3)] == [expected, 0, 0]
-        assert [ledger.state.get_report_count(voter) for voter in range(3)] == [0, expected, 0]
+def test_abort_exposes_only_reserved_voters_whomever_it_names_as_absent(ledger):
+    entry = ClusterAborted(ledger.open_cluster([0, 1]), None, (0, 0, 2, 999))
+    assert ledger.append_entry(entry).is_accepted
+    assert list(map(ledger.state.deposits.is_exposed, range(3))) == [True, True, False]
+    ledger.count_ballots(range(2, 12))
+    assert count_in_last_set(ledger, [0, 1]) == [0, 1]
 
 
 def test_turnout_clamps_times_to_the_voting_period(ledger):
@@ -243,19 +237,6 @@ def test_abort_needs_a_dissolve_proof_or_the_statement_of_an_honest_server(ledge
     assert ledger.append_entry(replace(abort, cluster_id=cluster_id)).is_dissolved
 
 
-@pytest.mark.parametrize("requester", [0, 3], ids=["coordinator", "leader"])
-def test_only_the_coordinator_or_the_leader_requests_an_abort(ledger, requester):
-    ledger.append_entry(TermStarted(3, 3))
-    request = AbortRequested(ledger.open_cluster(range(10)), requester)
-    for forged in (request, replace(request, requester=1)):
-        assert ledger.append_signed_entry(forged, 1).rejection == Rejection.VERIFICATION_FAILED
-    assert ledger.append_signed_entry(request, requester).is_accepted
-    assert ledger.append_signed_entry(request, requester).rejection == Rejection.DUPLICATE
-    assert commit_subtotal(ledger, request.cluster_id, range(10)).is_accepted
-    assert ledger.append_signed_entry(request, requester).rejection == Rejection.CLUSTER_NOT_OPEN
-    assert not ledger.state.abort_requests
-
-
 def test_only_the_leader_reassigns_a_cluster_and_only_to_a_server(ledger):
     ledger.append_entry(TermStarted(3, 3))
     entry = ClusterReassigned(ledger.open_cluster(range(10)), 1, 1)
@@ -269,6 +250,6 @@ def test_reservations_follow_the_amended_electorate(ledger):
     ledger.append_amendment(AmendmentKind.REVOKE, voter_index=50)
     ledger.append_amendment(AmendmentKind.ADD, voter_index=60, public_key=bytes(32))
     assert list(ledger.state.amendment_indexes) == [len(ledger.log) - 2, len(ledger.log) - 1]
-    entry = ClusterOpened(CLUSTER_ID, 0, tuple(range(50, 61)), (0,))
+    entry = ClusterOpened(CLUSTER_ID, 0, tuple(range(50, 61)), (0,), granted_keys=(bytes(32),))
     assert ledger.append_signed_entry(entry, 0).unreserved_voters == (50,)
     assert commit_subtotal(ledger, CLUSTER_ID, range(51, 61)).is_accepted

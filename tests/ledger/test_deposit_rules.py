@@ -13,8 +13,7 @@ from ruvera.election.limits import compute_max_subtotal_bytes
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
 from ruvera.server.deposit_status import build_deposit_status
 from tests.support.deposit_ledgers import open_deposit_ledger
-from tests.support.elections import create_test_election
-from tests.support.ledgers import add_signature, add_statements, open_ledger, sign_as_servers
+from tests.support.ledgers import add_signature, add_statements, sign_as_servers
 
 QUORUM = range(4)
 
@@ -32,11 +31,6 @@ def deposit_and_check(ledger, voters, is_exclusive=True):
     for start in range(0, len(voters), 50):
         assert ledger.record_deposits(voters[start : start + 50], is_exclusive).is_accepted
     ledger.check_deposits()
-
-
-def test_election_without_trustees_has_no_deposits():
-    ledger = open_ledger(create_test_election(5, 20))
-    assert get_rejection(ledger, SetOpened(())) == Rejection.WRONG_PHASE
 
 
 def test_deposits_need_attesters_among_the_holders_distinct_voters_and_the_election_key(ledger):

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from ruvera.election.entries import ClusterOpened
+from tests.support.deposit_ledgers import count_in_last_set
 from tests.support.elections import create_test_election
 from tests.support.ledgers import open_ledger
 
@@ -22,18 +23,18 @@ def reserve_voter(ledger, coordinator, companions):
 
 
 @pytest.mark.parametrize(("server_count", "fault_limit"), [(5, 1), (9, 2), (17, 4)])
-def test_malicious_coordinators_reserve_a_voter_twice_each(server_count, fault_limit):
+def test_malicious_coordinators_reserve_a_voter_three_times_in_all(server_count, fault_limit):
     ledger, companions = open_ledger(create_test_election(server_count, 600)), count(1)
     rng = Random(0)
     coordinators = [rng.randrange(fault_limit) for _ in range(50)]
-    assert sum(reserve_voter(ledger, item, companions) for item in coordinators) == 2 * fault_limit
-    assert reserve_voter(ledger, fault_limit, companions)
+    assert sum(reserve_voter(ledger, item, companions) for item in coordinators) == 3
+    assert count_in_last_set(ledger, [VOTER]) == [VOTER]
 
 
-@pytest.mark.parametrize(("server_count", "fault_limit"), [(4, 0), (5, 1), (9, 2)])
-def test_voter_who_fails_everywhere_bars_only_f_coordinators(server_count, fault_limit):
+@pytest.mark.parametrize("server_count", [4, 5, 9])
+def test_voter_who_fails_with_every_coordinator_is_counted_by_a_set(server_count):
     ledger, companions = open_ledger(create_test_election(server_count, 600)), count(1)
-    for coordinator in [item for item in range(server_count) for _ in range(2)] * 2:
-        assert reserve_voter(ledger, coordinator, companions)
-    barred = ledger.state.failed_reservations.find_barred_coordinators([VOTER])
-    assert barred == set(range(server_count - fault_limit, server_count))
+    coordinators = [item for item in range(server_count) for _ in range(2)] * 2
+    reservations = [reserve_voter(ledger, item, companions) for item in coordinators]
+    assert reservations == [True] * 3 + [False] * (len(coordinators) - 3)
+    assert count_in_last_set(ledger, [VOTER]) == [VOTER]

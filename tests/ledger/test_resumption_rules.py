@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind, AmendmentRejection, sign_resumption
 from ruvera.election.entries import OfficerWaived, Rejection, TermStarted
-from tests.ledger.test_suspension_rules import append_opening
+from tests.support.deposit_ledgers import count_in_last_set
 from tests.support.elections import OFFICER_KEY, create_test_election
-from tests.support.ledgers import create_resumption, open_ledger
+from tests.support.ledgers import append_cluster_opening, create_resumption, open_ledger
 
 ELECTION = create_test_election(5, 40)
 QUORUM = range(4)
@@ -25,11 +25,13 @@ def test_no_cluster_opens_until_the_ledger_has_the_officers_number_of_amendments
     ledger.append_recovery(QUORUM)
     resumption = sign_resumption(ledger.manifest, OFFICER_KEY, ledger.state.recovery_digest, 1)
     assert ledger.append_entry(resumption).rejection == AmendmentRejection.WRONG_SEQUENCE
-    assert append_opening(ledger, 1, range(10, 20)).rejection == Rejection.AWAITING_OFFICER
-    assert ledger.append_entry(ledger.create_subtotal_entry(cluster_id, range(10))).is_accepted
+    assert append_cluster_opening(ledger, 1, range(10, 20)).rejection == Rejection.AWAITING_OFFICER
+    subtotal = ledger.create_subtotal_entry(cluster_id, range(10))
+    assert ledger.append_entry(subtotal).rejection == Rejection.CLUSTER_NOT_OPEN
     ledger.append_amendment(AmendmentKind.REVOKE, voter_index=10)
     assert ledger.append_entry(resumption).is_accepted
-    assert append_opening(ledger, 1, range(10, 20)).unreserved_voters == (10,)
+    assert count_in_last_set(ledger, range(10)) == list(range(10))
+    assert append_cluster_opening(ledger, 1, range(10, 20)).unreserved_voters == (10,)
 
 
 def test_grace_neither_starts_nor_ends_before_the_confirmation(ledger):
@@ -93,7 +95,7 @@ def test_quorums_waiver_allows_the_close_but_no_cluster(ledger):
     ledger.append_recovery(QUORUM)
     assert append_waiver(ledger, range(3)).rejection == Rejection.NO_QUORUM
     assert append_waiver(ledger).is_accepted
-    assert append_opening(ledger, 1).rejection == Rejection.AWAITING_OFFICER
+    assert append_cluster_opening(ledger, 1).rejection == Rejection.AWAITING_OFFICER
     assert ledger.close_election().is_accepted
     assert ledger.state.is_officer_waived
 
@@ -129,4 +131,4 @@ def test_election_without_an_officers_key_resumes_by_itself():
     manifest = replace(ELECTION.manifest, officer_key=None)
     ledger = open_ledger(dataclasses.replace(ELECTION, manifest=manifest))
     assert ledger.append_recovery(QUORUM).is_accepted
-    assert append_opening(ledger, 1, range(10)).is_accepted
+    assert append_cluster_opening(ledger, 1, range(10)).is_accepted

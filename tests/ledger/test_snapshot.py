@@ -8,14 +8,16 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore
 from ruvera.election import entries
 from ruvera.ledger.machine import ElectionMachine
-from tests.ledger.test_machine import ELECTION
 from tests.simulation.world import Disk
+from tests.support.elections import create_test_election
 from tests.support.ledgers import (
     build_complete_ledger,
     get_state_fields,
     open_ledger,
     sign_checkpoint,
 )
+
+ELECTION = create_test_election(5, 40, option_count=3)
 
 SECRET = b"secret"
 

@@ -1,4 +1,4 @@
-"""Vectors of an election with trustees: deposits, and the reactions of voter 0's device."""
+"""Vectors of deposits, and the reactions of voter 0's device."""
 
 from msgspec.structs import replace
 
@@ -10,7 +10,12 @@ from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
 from ruvera.serialization import encode
 from tests.page.device_vectors import MEMBER_COUNT, Recorder
-from tests.support.clusters import LocalVoter, ScriptedCluster, create_open_ledger, create_welcome
+from tests.support.clusters import (
+    LocalVoter,
+    create_open_ledger,
+    create_unchecked_roster,
+    create_welcome,
+)
 from tests.support.deposit_ballots import create_test_deposit, open_test_share, record_test_deposits
 
 EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
@@ -51,7 +56,7 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     skipped = create_test_deposit(ledger.election, ledger.state.election_key, 0)
     repeated = frames.Deposited(record_test_deposits(ledger, skipped))
     recorder.add_valid("verdict that names the own deposit", repeated, repeated)
-    recorder.add_invalid("too few voters", frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+    recorder.add_invalid("unproven refusal", frames.Refused(frames.RefusalReason.INVALID_BALLOT))
     ledger.end_grace()
     grace_entry = ledger.prove_entry(len(ledger.log) - 1)
     refusal = frames.Refused(frames.RefusalReason.CLOSED, grace_entry)
@@ -101,7 +106,7 @@ def record_exposed_deposit(recorder: Recorder) -> None:
     cluster.collect_deals()
     cluster.abort_cluster()
     recorder.add_valid("exposed request", EXCLUSIVE)
-    recorder.add_valid("roster of an exposed device", ScriptedCluster(recorder.voters).roster)
+    recorder.add_valid("roster of an exposed device", create_unchecked_roster(recorder.voters))
     recorder.start_cluster()
     recorder.ledger.count_ballots(range(10))
     recorder.add_invalid("skipped deposit", prove_deposit(recorder, FALLBACK))

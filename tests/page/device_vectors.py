@@ -13,7 +13,7 @@ from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.confirmation_macs import MAC_SIZE
-from ruvera.protocol.device import MIN_EXPIRED_CAST_S, Device
+from ruvera.protocol.device import Device
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.support.clusters import (
@@ -22,9 +22,11 @@ from tests.support.clusters import (
     append_amendment,
     attach_permits,
     create_receipt,
+    create_unchecked_roster,
     create_welcome,
     grant_code,
     replace_members,
+    start_exposed_voters,
     start_voters,
 )
 from tests.support.ledgers import LedgerBuilder
@@ -85,12 +87,6 @@ class InconsistentDealer(Device):
         return commitments, [shares[1], *shares[1:]]
 
 
-class ExposedDevice(Device):
-    def cast(self, choice):
-        self._state.exposure_count = 1
-        return super().cast(choice)
-
-
 class Recorder:
     def __init__(self, create_ledger: Callable[[], LedgerBuilder]) -> None:
         self._create_ledger = create_ledger
@@ -141,7 +137,6 @@ def record_lobby(recorder: Recorder) -> None:
     cluster = recorder.start_cluster()
     recorder.add_valid("heartbeat", frames.Waiting(5000, False))
     recorder.add_valid("heartbeat that requires a reply", frames.Waiting(1500, True))
-    recorder.add_valid("presence request", frames.PresenceRequest(bytes(range(32))))
     recorder.add_valid("overload", frames.RetryAfter(750))
     recorder.add_valid("redirect to an unknown server", frames.RetryAfter(750, 3))
     recorder.add_valid("queued", frames.Waiting(5000, False, frames.WaitReason.QUEUED))
@@ -155,13 +150,6 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_invalid("delay out of range", ["retry_after", 60_001])
     recorder.add_invalid("truncated array", msgspec.Raw(b"\xdd\xff\xff\xff\xff"))
     recorder.add_invalid("request before the roster", frames.Poll(cluster.cluster_id))
-    too_few_voters = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
-    recorder.add_valid("too few voters on two gateways", too_few_voters, too_few_voters)
-    recorder.voters[0].wall_time_s += MIN_EXPIRED_CAST_S
-    recorder.add_valid("too few voters after the wait", too_few_voters)
-    for delay_ms in (0, 60_000):
-        redirect = frames.RetryAfter(delay_ms)
-        recorder.add_valid(f"late refusal, then a delay of {delay_ms} ms", too_few_voters, redirect)
 
 
 def record_welcomes(recorder: Recorder) -> None:
@@ -225,9 +213,6 @@ def record_welcomes(recorder: Recorder) -> None:
     recorder.add_valid("end of the grace", ended, ended)
     recorder.add_valid("one proven refusal", refusal, choice=1)
     recorder.add_valid("proven refusal", refusal, refusal, choice=1)
-    too_few_voters = replace(refusal, reason=frames.RefusalReason.TOO_FEW_VOTERS)
-    recorder.add_valid("too few voters after the grace", too_few_voters, choice=1)
-    recorder.add_valid("too few voters, confirmed as closed", too_few_voters, refusal, choice=1)
 
 
 def record_grants(recorder: Recorder) -> None:
@@ -377,20 +362,14 @@ def record_confirmation_macs(recorder: Recorder) -> None:
 def record_invalid_dealer(recorder: Recorder) -> None:
     cluster = recorder.start_cluster({3: InconsistentDealer})
     cluster.collect_deals()
-    proposal = cluster.build_proposal(cluster.members, 1)
-    frame = cluster.deals.build_dealer_commitments(cluster.deals.build_draft(proposal.positions), 1)
-    recorder.add_valid("inconsistent share", proposal)
-    recorder.add_valid("dealer commitments", frame)
-    for name in ("commitments", "shares_digest"):
-        dealers = list(frame.dealers)
-        dealers[1] = replace(dealers[1], **{name: getattr(dealers[2], name)})
-        recorder.add_invalid(f"unsigned dealer {name}", replace(frame, dealers=dealers))
+    recorder.add_valid("inconsistent share", cluster.build_proposal(cluster.members, 1))
 
 
-def record_exposed_members(recorder: Recorder) -> None:
-    cluster = recorder.start_cluster({3: ExposedDevice, 4: ExposedDevice})
-    cluster.collect_deals()
-    recorder.add_invalid("nine unexposed members", cluster.build_proposal(cluster.members, 1))
+def record_exposed_member(recorder: Recorder) -> None:
+    recorder.start_cluster()
+    exposed_voters = start_exposed_voters(recorder.ledger, [1], MEMBER_COUNT)
+    roster = create_unchecked_roster(recorder.voters + exposed_voters)
+    recorder.add_invalid("roster with an exposed member", roster)
 
 
 def record_late_deal(recorder: Recorder) -> None:
@@ -426,18 +405,15 @@ def record_aborts(recorder: Recorder) -> None:
     recorder.add_invalid("rejected abort", cluster.build_exclusion())
     recorder.ledger.append_joint_entry(replace(entry, cluster_id=recorder.ledger.open_cluster([])))
     recorder.add_invalid("abort of another cluster", cluster.build_exclusion())
-    for absent, reported in [((0,), ()), ((), (0,)), ((1,), (2,))]:
+    for absent_voters in [(0,), (1, 2)]:
         cluster = recorder.start_cluster()
         cluster.collect_deals()
         proof = cluster.collect_dissolves(range(2, 9))
         recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
-        entry = ClusterAborted(cluster.cluster_id, proof, absent, reported)
+        entry = ClusterAborted(cluster.cluster_id, proof, absent_voters)
         recorder.ledger.append_joint_entry(entry)
-        recorder.add_valid(
-            f"abort with absent {absent} and reported {reported}",
-            cluster.build_exclusion(),
-            choice=0,
-        )
+        name = f"abort with absent {absent_voters}"
+        recorder.add_valid(name, cluster.build_exclusion(), choice=0)
 
 
 def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
@@ -449,7 +425,7 @@ def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
     record_complete_round(recorder)
     record_confirmation_macs(recorder)
     record_invalid_dealer(recorder)
-    record_exposed_members(recorder)
+    record_exposed_member(recorder)
     record_late_deal(recorder)
     record_aborts(recorder)
     code = format_code(recorder.ledger.election.credentials[0])

@@ -1,9 +1,9 @@
 """An adversary with every server's key and all traffic, who solves for the ballots.
 
-It decrypts each sealed pad and reads each release. Every value is a linear equation in the voters'
-ballots, the sealed pads and the dealers' polynomial coefficients. Gaussian elimination of the
-pads and coefficients leaves everything that follows about the ballots. The model assumes no
-set rule and no freshness rule, and covers one slot.
+It decrypts each sealed pad and subtotal, and reads each release. Every value is a linear equation
+in the voters' ballots, the sealed pads and the dealers' polynomial coefficients. Gaussian
+elimination of the pads and coefficients leaves everything that follows about the ballots. The
+model assumes no set rule and no freshness rule, and covers one slot.
 """
 
 from collections.abc import Iterable, Sequence
@@ -20,6 +20,7 @@ from ruvera.crypto.group import (
 )
 from ruvera.crypto.sharing import compute_lagrange_weights
 from ruvera.crypto.threshold import recover_key_share
+from ruvera.election.entries import Subtotal
 from ruvera.election.identity import ServerIdentity
 from ruvera.ledger.state import ElectionState
 from ruvera.protocol import frames
@@ -84,6 +85,12 @@ class Adversary:
             case frames.Release():
                 value = VALUE_GENERATOR * decode_scalars(frame.partial_sum, 2)[0]
                 self._equations.append(Equation(self._model_release(join.header, frame), value))
+
+    def record_subtotal(self, subtotal: Subtotal) -> None:
+        """Decrypt the stored subtotal of a cluster or a set."""
+        [(ephemeral, commitment)] = decode_ciphertexts(subtotal.ciphertexts, 1)
+        value = commitment - ephemeral * self._secret_key
+        self._equations.append(Equation(dict.fromkeys(subtotal.voter_indexes, 1), value))
 
     def derive_ballot_sums(self) -> list[Equation]:
         """Return equations in ballots alone that span every such equation the traffic implies."""

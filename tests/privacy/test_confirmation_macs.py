@@ -11,6 +11,7 @@ from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
+from tests.simulation.scenarios import assert_counted
 from tests.support.clusters import ScriptedCluster, attach_permits
 from tests.support.elections import ELECTION_ID
 
@@ -145,5 +146,5 @@ def test_real_coordinator_gives_each_member_a_valid_mac_of_every_signer(monkeypa
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
         devices = election.add_devices(20)
-        election.wait_until(lambda: all(device.result for device in devices), 60, "results")
+        assert_counted(election, devices, 60)
     assert set(unauthenticated_counts) == {0}

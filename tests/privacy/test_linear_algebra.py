@@ -6,7 +6,7 @@ import pytest
 
 from ruvera.crypto.group import VALUE_GENERATOR
 from ruvera.node.coordinator.messages import ForwardReply
-from ruvera.protocol import frames, roster
+from ruvera.protocol import frames
 from ruvera.protocol.member import Member
 from tests.privacy.adversary import Adversary, solve_ballots
 from tests.simulation.election import SimulatedElection
@@ -30,7 +30,7 @@ def is_not_release(_sender, _receiver, message):
 
 
 def run_faulty_election(election):
-    """Abort clusters after their release, then let their members retry while servers crash."""
+    """Abort clusters after their release, then crash servers while others vote, and close."""
     world = election.world
     world.message_filters.append(is_not_release)
     election.add_devices(45, spread_s=2)
@@ -46,6 +46,8 @@ def run_faulty_election(election):
         world.run_for(6)
         host.start()
     election.wait_for_devices(election.devices)
+    election.schedule_close()
+    election.wait_until(lambda: election.ledger.is_closed, 400, "close")
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -58,8 +60,10 @@ def test_traffic_of_a_faulty_election_isolates_no_ballot(seed):
         )
         run_faulty_election(election)
         stored_count = len(election.get_state().subtotal_indexes)
-    sums = adversary.derive_ballot_sums()
-    choices = {device.row.voter_index: device.row.choice for device in election.devices}
+    for entry in election.ledger.subtotals:
+        adversary.record_subtotal(entry.subtotal)
+    sums, devices = adversary.derive_ballot_sums(), election.devices + election.reserve_devices
+    choices = {device.row.voter_index: device.row.choice for device in devices}
     for equation in sums:
         assert len(equation.weights) >= 10
         assert equation.value == VALUE_GENERATOR * sum(choices[voter] for voter in equation.weights)
@@ -78,8 +82,8 @@ def test_releases_reveal_one_sum_at_the_threshold_and_nothing_else(release_count
     assert len(derive_scripted_sums(voters)) == sum_count
 
 
-def test_adversary_reads_a_ballot_without_the_exposure_balance(monkeypatch):
-    monkeypatch.setattr(roster, "compute_required_unexposed", lambda _: 0)
+def test_adversary_reads_a_ballot_if_devices_ignore_their_exposure(monkeypatch):
+    monkeypatch.setattr("ruvera.protocol.device.is_exposed_by", lambda *_: False)
     voters = start_voters(create_open_ledger(), range(12))
     for members in (voters, voters[:11]):
         cluster = ScriptedCluster(members)

@@ -13,7 +13,13 @@ from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.protocol.sizes import compute_share_size
 from ruvera.serialization import encode
-from tests.support.clusters import ScriptedCluster, create_open_ledger, create_receipt, start_voters
+from tests.support.clusters import (
+    ScriptedCluster,
+    create_open_ledger,
+    create_receipt,
+    create_unchecked_roster,
+    start_voters,
+)
 
 SERVER_KEY = SigningKey(b"s" * 32)
 
@@ -90,13 +96,13 @@ def test_certificate_without_permits_is_refused_even_after_a_release(cluster, vo
 def test_retry_with_one_member_removed_is_refused(cluster, voters):
     cluster.assemble_subtotal()
     cluster.abort_cluster()
-    check_retry_is_refused(voters[:11], "0 unexposed")
+    check_retry_is_refused(cluster, voters[:11])
 
 
 def test_retry_with_one_member_added_is_refused(cluster, voters, connect_voters):
     cluster.assemble_subtotal()
     cluster.abort_cluster()
-    check_retry_is_refused(voters + connect_voters([12]), "1 unexposed")
+    check_retry_is_refused(cluster, voters, connect_voters([12]))
 
 
 def test_forged_dissolve_does_not_permit_a_retry(cluster, voters):
@@ -105,18 +111,17 @@ def test_forged_dissolve_does_not_permit_a_retry(cluster, voters):
     proof = cluster.collect_dissolves()
     assert [signature.position for signature in proof.signatures] == [9, 10, 11, 12]
     cluster.abort_cluster(replace(proof, signatures=proof.signatures * 2))
-    check_retry_is_refused(voters[:11], "0 unexposed")
+    check_retry_is_refused(cluster, voters[:11])
 
 
-def check_retry_is_refused(voters, reason):
-    retry = ScriptedCluster(voters)
-    retry.collect_deals()
-    for position, voter in retry.members.items():
-        assert_refused([voter], retry.build_proposal(retry.members, position), reason)
-    draft = encode(retry.deals.build_draft(tuple(retry.members)))
-    state, electorate = retry.ledger.state, retry.ledger.election.electorate
-    with pytest.raises(VerificationError, match=reason):
-        verify_draft(state.manifest, state.election_key, draft, electorate)
+def check_retry_is_refused(cluster, exposed_voters, new_voters=()):
+    roster = create_unchecked_roster([*exposed_voters, *new_voters])
+    assert {voter.deliver_frame(roster) for voter in exposed_voters} == {None}
+    assert_refused(new_voters, roster, "exposed voter")
+    draft = replace(cluster.draft, headers=[member.header for member in roster.members])
+    state, electorate = cluster.ledger.state, cluster.electorate
+    with pytest.raises(VerificationError, match="exposed voter"):
+        verify_draft(state.manifest, state.election_key, encode(draft), electorate)
 
 
 def test_subtotal_that_falsely_omits_a_voter_leaves_the_voter_exposed(cluster, voters):
@@ -172,16 +177,25 @@ def test_member_outside_the_multiproof_is_refused(voters, voter_index):
     [
         {"exchange_key": ExchangeKey(SERVER_KEY.seed).public_key},
         {"signing_key": SERVER_KEY.public_key},
-        {"exposure_count": 0},
     ],
     ids=",".join,
 )
-def test_swapped_key_or_cleared_exposure_flag_is_refused(cluster, voters, change):
-    cluster.abort_cluster()
+def test_swapped_key_is_refused(cluster, voters, change):
+    cluster.abort_cluster(cluster.collect_dissolves())
     roster = ScriptedCluster(voters).roster
     member = replace(roster.members[-1], header=replace(roster.members[-1].header, **change))
     assert_refused(voters[:11], replace_last_member(roster, member), "join of voter 11")
     assert_refused(voters[11:], replace_last_member(roster, member), "does not contain")
+
+
+def test_cleared_exposure_flag_is_refused(cluster, voters, connect_voters):
+    cluster.abort_cluster()
+    new_voters = connect_voters(range(12, 23))
+    roster = create_unchecked_roster([*new_voters, voters[11]])
+    member = roster.members[-1]
+    member = replace(member, header=replace(member.header, exposure_count=0))
+    assert_refused(new_voters, replace_last_member(roster, member), "join of voter 11")
+    assert voters[11].deliver_frame(replace_last_member(roster, member)) is None
 
 
 def test_set_padded_with_members_who_never_dealt_gets_no_confirmation(voters):
@@ -189,25 +203,20 @@ def test_set_padded_with_members_who_never_dealt_gets_no_confirmation(voters):
     cluster.collect_deals(receivers=[1])
     proposal = cluster.build_proposal([1], receiver=1)
     padded = replace(proposal, positions=tuple(range(1, 11)), shares=proposal.shares * 10)
-    assert voters[0].deliver_frame(padded) == frames.Report(cluster.cluster_id, 2)
+    assert voters[0].deliver_frame(padded) == frames.Complaint(cluster.cluster_id)
 
 
-def test_provoked_reports_reveal_only_a_position(cluster):
+def test_corrupted_share_provokes_only_a_complaint(cluster):
     share_size = compute_share_size(cluster.ledger.manifest)
     for position, voter in cluster.members.items():
         proposal = cluster.build_proposal(cluster.members, position)
         corrupted = replace(proposal, shares=bytes(share_size) + proposal.shares[share_size:])
-        assert voter.deliver_frame(corrupted) == frames.Report(cluster.cluster_id, 1)
+        assert voter.deliver_frame(corrupted) == frames.Complaint(cluster.cluster_id)
 
 
-def test_provoked_complaint_reveals_nothing_and_accuses_no_honest_dealer(cluster, voters):
-    frame = cluster.deals.build_dealer_commitments(cluster.deals.build_draft(range(1, 13)), 1)
-    commitments = BASE.encode() * 8
-    reply = voters[0].deliver_frame(replace(frame.proposal, commitments=commitments))
-    assert reply == frames.Complaint(cluster.cluster_id)
-    assert_refused(voters[:1], frame, "every share is valid")
-    dealers = (*frame.dealers[:-1], replace(frame.dealers[-1], commitments=commitments))
-    assert_refused(voters[:1], replace(frame, dealers=dealers), "deal of position 12")
+def test_wrong_commitments_provoke_only_a_complaint(cluster, voters):
+    proposal = replace(cluster.build_proposal(cluster.members, 1), commitments=BASE.encode() * 8)
+    assert voters[0].deliver_frame(proposal) == frames.Complaint(cluster.cluster_id)
 
 
 def test_early_close_is_refused(cluster, voters):

@@ -15,8 +15,10 @@ from ruvera.serialization import encode
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
+    assert_frame_refused,
     create_open_ledger,
     create_receipt,
+    create_unchecked_roster,
     create_welcome,
     start_exposed_voters,
     start_voters,
@@ -30,18 +32,13 @@ def cluster():
     return ScriptedCluster(start_voters(create_open_ledger(), range(12)))
 
 
-def assert_refused(voter, frame, reason):
-    with pytest.raises(VerificationError, match=reason):
-        voter.deliver_frame(frame)
-
-
 def test_device_verifies_the_header_of_every_other_member(cluster):
     for index in (0, 4, 6, 11):
         members = list(cluster.roster.members)
         header = replace(members[index].header, attempt=1)
         members[index] = replace(members[index], header=header)
         roster = replace(cluster.roster, members=members)
-        assert_refused(cluster.members[6], roster, f"join of voter {index}")
+        assert_frame_refused(cluster.members[6], roster, f"join of voter {index}")
 
 
 def test_roster_has_at_most_fifty_members(cluster):
@@ -77,7 +74,7 @@ def test_deal_signature_covers_the_shares(cluster):
 @pytest.mark.parametrize("cluster_id", EXTREME_DIGESTS)
 def test_request_for_another_cluster_is_refused(cluster, cluster_id):
     cluster.collect_deals([1])
-    assert_refused(cluster.members[1], frames.DissolveRequest(cluster_id), "has not dealt in")
+    assert_frame_refused(cluster.members[1], frames.DissolveRequest(cluster_id), "has not dealt in")
 
 
 def test_deal_and_proposal_have_exactly_one_share_for_each_member(cluster):
@@ -87,31 +84,23 @@ def test_deal_and_proposal_have_exactly_one_share_for_each_member(cluster):
             cluster.deals.add_deal(1, replace(deal, shares=shares))
     cluster.collect_deals()
     proposal = cluster.build_proposal(cluster.members, 1)
-    assert_refused(cluster.members[1], replace(proposal, shares=proposal.shares + b"\0"), "bytes")
+    assert_frame_refused(
+        cluster.members[1], replace(proposal, shares=proposal.shares + b"\0"), "bytes"
+    )
 
 
 def test_smaller_second_set_is_refused_like_a_larger_one(cluster):
     cluster.collect_deals()
     cluster.certify_set(range(1, 12), receivers=[1])
     for positions in (range(1, 11), range(1, 13)):
-        assert_refused(cluster.members[1], cluster.build_proposal(positions, 1), "second set")
-
-
-def test_dealer_commitments_must_be_those_of_the_set(cluster):
-    cluster.collect_deals()
-    first, second = (
-        cluster.deals.build_dealer_commitments(cluster.deals.build_draft(positions), 2)
-        for positions in (range(1, 12), range(2, 13))
-    )
-    for frame, other in ((first, second), (second, first)):
-        assert_refused(cluster.members[2], replace(frame, dealers=other.dealers), "do not match")
+        assert_frame_refused(cluster.members[1], cluster.build_proposal(positions, 1), "second set")
 
 
 def test_certificate_and_completion_hold_exactly_a_threshold(cluster):
     cluster.assemble_subtotal()
     signatures = [MemberSignature(*item) for item in cluster.confirmations.signatures.items()]
     certificate = replace(cluster.certificate, signatures=signatures[:9])
-    assert_refused(cluster.members[1], certificate, "9 signatures")
+    assert_frame_refused(cluster.members[1], certificate, "9 signatures")
     ledger, data = cluster.ledger, encode(cluster.draft)
     draft = verify_draft(ledger.manifest, ledger.state.election_key, data, cluster.electorate)
     for count in (7, 9):
@@ -120,17 +109,16 @@ def test_certificate_and_completion_hold_exactly_a_threshold(cluster):
             draft.verify_completion(encode(completion))
 
 
-def test_device_applies_the_exposure_balance():
-    cluster = ScriptedCluster(start_exposed_voters(create_open_ledger(), [0] * 11 + [2]))
-    cluster.collect_deals()
-    assert_refused(cluster.members[1], cluster.build_proposal(cluster.members, 1), "at least 20")
+def test_device_refuses_a_roster_with_an_exposed_voter():
+    voters = start_exposed_voters(create_open_ledger(), [0] * 11 + [2])
+    assert_frame_refused(voters[0], create_unchecked_roster(voters), "exposed voter")
 
 
 def test_clustermates_receipts_are_refused(cluster):
     cluster.ledger.count_ballots(range(12))
     for voter_index in (0, 2):
         counted = frames.Counted(create_receipt(cluster.ledger, voter_index))
-        assert_refused(cluster.members[2], counted, f"for voter {voter_index}")
+        assert_frame_refused(cluster.members[2], counted, f"for voter {voter_index}")
 
 
 def test_end_of_the_grace_closes_an_idle_ballot_but_ends_no_seat(cluster):

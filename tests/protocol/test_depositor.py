@@ -15,6 +15,7 @@ from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
     create_open_ledger,
+    create_unchecked_roster,
     create_welcome,
     start_voters,
 )
@@ -74,19 +75,13 @@ def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, vo
     assert voter.deliver_frame(EXCLUSIVE) == deposit
 
 
-def test_election_without_trustees_has_no_deposit():
-    (voter,) = start_voters(create_open_ledger(voter_count=10), [0])
-    with pytest.raises(VerificationError, match="without trustees"):
-        voter.deliver_frame(FALLBACK)
-
-
 def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):
     assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
     assert voter.deliver_frame(cluster.roster) is None
     voter.apply_step(voter.load_device().give_up())
     voter.cast_ballot(1)
     assert get_deposit_kind(voter) is frames.DepositKind.EXCLUSIVE
-    assert voter.deliver_frame(ScriptedCluster(list(cluster.members.values())).roster) is None
+    assert voter.deliver_frame(create_unchecked_roster(list(cluster.members.values()))) is None
 
 
 def test_deal_after_a_fallback_has_other_coefficients(cluster, voter):
@@ -107,7 +102,7 @@ def test_seated_device_makes_a_fallback_from_a_new_join_and_keeps_its_seat(clust
 def test_exposed_device_joins_no_roster_and_makes_only_fallbacks(cluster, voter):
     cluster.collect_deals()
     cluster.abort_cluster()
-    assert voter.deliver_frame(ScriptedCluster(list(cluster.members.values())).roster) is None
+    assert voter.deliver_frame(create_unchecked_roster(list(cluster.members.values()))) is None
     assert not voter.deliver_frame(EXCLUSIVE).public.is_exclusive
 
 
@@ -263,7 +258,7 @@ def test_depositor_is_refused_only_once_the_election_is_closed(ledger, voter):
     voter.deliver_frame(EXCLUSIVE)
     device = voter.load_device()
     with pytest.raises(VerificationError, match="after the deposit"):
-        deliver_from(device, "first", frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS))
+        deliver_from(device, "first", frames.Refused(frames.RefusalReason.INVALID_BALLOT))
     ledger.end_grace()
     refusal = frames.Refused(frames.RefusalReason.CLOSED, ledger.prove_entry(len(ledger.log) - 1))
     assert [deliver_from(device, name, refusal).result for name in "abcd"] == [None] * 4

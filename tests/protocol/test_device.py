@@ -19,8 +19,8 @@ from tests.support.clusters import (
     ScriptedCluster,
     create_open_ledger,
     create_receipt,
+    create_unchecked_roster,
     grant_code,
-    start_exposed_voters,
     start_voters,
 )
 from tests.support.strategies import reproducible, rngs
@@ -124,12 +124,10 @@ def test_abort_exposes_members_without_a_dissolve_quorum(cluster, signature_coun
     assert {voter.join.header.exposure_count for voter in cluster.members.values()} == {is_exposed}
 
 
-def test_exposure_outlasts_a_later_dissolve_and_a_timeout(cluster):
+def test_exposure_outlasts_a_later_roster_and_a_timeout(cluster):
     cluster.abort_cluster()
-    retry = ScriptedCluster(list(cluster.members.values()))
-    retry.collect_deals()
-    retry.abort_cluster(retry.collect_dissolves())
     voter = cluster.members[1]
+    assert voter.deliver_frame(create_unchecked_roster(list(cluster.members.values()))) is None
     voter.apply_step(voter.load_device().give_up())
     voter.cast_ballot(0)
     assert voter.join.header.exposure_count
@@ -150,15 +148,12 @@ def test_late_dealer_rejoins_unexposed(cluster):
         cluster.members[1].deliver_frame(exclusion)
 
 
-@pytest.mark.parametrize(
-    ("absent_voters", "reported_voters", "changes_gateway"),
-    [((0,), (), True), ((), (0,), True), ((1,), (2,), False)],
-)
+@pytest.mark.parametrize(("absent_voters", "changes_gateway"), [((0,), True), ((1, 2), False)])
 def test_only_a_voter_that_an_abort_names_changes_its_gateway(
-    cluster, ledger, absent_voters, reported_voters, changes_gateway
+    cluster, ledger, absent_voters, changes_gateway
 ):
     ledger.open_cluster(range(12), cluster.cluster_id)
-    entry = ClusterAborted(cluster.cluster_id, None, absent_voters, reported_voters)
+    entry = ClusterAborted(cluster.cluster_id, None, absent_voters)
     ledger.append_joint_entry(entry)
     device = cluster.members[1].load_device()
     step = device.handle_frame(encode(cluster.build_exclusion()))
@@ -240,33 +235,25 @@ def test_refusal_from_before_the_cast_does_not_confirm_a_later_one(ledger, reaso
     assert device.handle_frame(refusal).result is None
 
 
-def expose_voter(voter, first_index):
-    """Abort a cluster of `voter` and nine new voters without a dissolve proof."""
-    others = start_voters(voter.ledger, range(first_index, first_index + 9))
-    cluster = ScriptedCluster([voter, *others])
-    cluster.collect_deals([1])
-    cluster.abort_cluster()
-
-
-def test_cast_that_follows_an_unresolved_seat_gets_its_own_sum(ledger):
-    voters = start_exposed_voters(ledger, [1] * 10)
+def test_cast_that_follows_an_unresolved_seat_deposits_a_fallback_after_its_abort(ledger):
+    voters = start_voters(ledger, range(10))
     cluster, voter = ScriptedCluster(voters), voters[0]
     cluster.collect_deals([1])
     voter.apply_step(voter.load_device().give_up())
     voter.cast_ballot(0)
     cluster.abort_cluster()
-    assert (voter.result, voter.join.header.exposure_count) == (None, 2)
-    expose_voter(voter, 10)
-    assert (voter.result.outcome, voter.result.reason) == (Outcome.VOTE_AGAIN, "exposed")
+    assert (voter.result, voter.join.header.exposure_count) == (None, 1)
+    assert voter.deliver_frame(create_unchecked_roster(voters)) is None
+    assert not voter.deliver_frame(frames.DepositRequest(is_exclusive=True)).public.is_exclusive
 
 
 def test_dissolve_uses_up_no_sum(ledger):
-    cluster = ScriptedCluster(start_exposed_voters(ledger, [2] * 10))
+    cluster = ScriptedCluster(start_voters(ledger, range(10)))
     cluster.collect_deals()
     cluster.abort_cluster(cluster.collect_dissolves())
     voter = cluster.members[1]
     assert voter.result is None
-    assert (voter.join.header.attempt, voter.join.header.exposure_count) == (1, 2)
+    assert (voter.join.header.attempt, voter.join.header.exposure_count) == (1, 0)
 
 
 def test_restart_and_dissolve_keep_the_wait_of_the_cast(ledger):
@@ -325,7 +312,7 @@ def test_quorums_need_four_accomplices_and_survive_a_quarter(ledger, member_coun
     assert spare_count < member_count / 4 <= spare_count + 1 <= member_count - threshold
 
 
-def test_complaint_identifies_the_dealer_of_an_invalid_share(ledger):
+def test_receiver_of_an_invalid_share_complains_and_does_not_release(ledger):
     class InvalidDealer(Device):
         def _split_ballot(self, exchange, remainder):
             commitments, shares = super()._split_ballot(exchange, remainder)
@@ -336,9 +323,8 @@ def test_complaint_identifies_the_dealer_of_an_invalid_share(ledger):
     cluster = ScriptedCluster([*start_voters(ledger, range(11)), dealer])
     cluster.collect_deals()
     cluster.certify_set(cluster.members, receivers=range(2, 13))
-    frame = cluster.deals.build_dealer_commitments(cluster.draft, 1)
-    assert cluster.members[1].deliver_frame(frame.proposal) == frames.Complaint(cluster.cluster_id)
-    assert cluster.members[1].deliver_frame(frame) == frames.Report(cluster.cluster_id, 12)
+    proposal = cluster.build_proposal(cluster.members, 1)
+    assert cluster.members[1].deliver_frame(proposal) == frames.Complaint(cluster.cluster_id)
     assert not isinstance(cluster.members[1].deliver_frame(cluster.certificate), frames.Release)
 
 

@@ -101,13 +101,15 @@ def verify_first_draft(cluster, positions, electorate, **changes):
     return verify_draft(ledger.manifest, ledger.state.election_key, encode(draft), electorate)
 
 
-def test_unbalanced_draft_is_rejected():
+def test_draft_with_an_exposed_voter_is_rejected():
     ledger = create_open_ledger()
-    cluster = ScriptedCluster(start_exposed_voters(ledger, [0] * 11 + [1] * 3))
+    cluster = ScriptedCluster(start_voters(ledger, range(14)))
     cluster.collect_deals()
-    verify_first_draft(cluster, range(1, 14), ledger.election.electorate)
-    with pytest.raises(VerificationError, match="11 unexposed members, expected at least 12"):
-        verify_first_draft(cluster, range(1, 15), ledger.election.electorate)
+    verify_first_draft(cluster, range(1, 15), ledger.election.electorate)
+    [exposed_voter] = start_exposed_voters(ledger, [1], first_index=13)
+    headers = (*cluster.deals.headers[:-1], exposed_voter.join.header)
+    with pytest.raises(VerificationError, match="exposed voter"):
+        verify_first_draft(cluster, range(1, 15), ledger.election.electorate, headers=headers)
 
 
 def test_voter_with_a_revoked_code_may_be_in_the_roster_but_not_in_the_set(cluster):

@@ -66,17 +66,15 @@ def test_generated_election_agrees_with_a_plain_count(questions, member_count, r
 def test_largest_cluster_fits_every_limit(questions):
     cluster, _ = run_cluster(questions, MAX_CLUSTER_SIZE, Random(0))
     manifest, voter, max_index = cluster.ledger.manifest, cluster.members[1], 2**31 - 1
-    voter.traffic.append(cluster.deals.build_dealer_commitments(cluster.draft, 1))
     for frame in voter.traffic:
         is_from_device = isinstance(frame, frames.DeviceFrame)
         device_limit = sizes.compute_max_device_frame_bytes(manifest)
         assert len(encode(frame)) <= (
             device_limit if is_from_device else frames.MAX_SERVER_FRAME_BYTES
         )
-    presence = frames.PresenceProof(bytes(32), bytes(64))
-    ticket = Ticket(voter.join, bytes(32), *[max_index] * 4, presence=presence)
+    ticket = Ticket(voter.join, bytes(32), *[max_index] * 4)
     assert len(encode(ticket)) <= sizes.compute_max_join_bytes(manifest)
-    start = StartCluster(bytes(32), (ticket,) * MAX_CLUSTER_SIZE, is_last=True)
+    start = StartCluster(bytes(32), (ticket,) * MAX_CLUSTER_SIZE)
     for part in (start, cluster.draft, cluster.completion):
         assert len(encode(part)) <= sizes.compute_max_roster_bytes(manifest)
     assert len(cluster.ledger.log[-1][0]) <= compute_max_subtotal_bytes(manifest)
@@ -87,9 +85,7 @@ def test_largest_server_frame_of_the_largest_ballot_fits_the_limit():
     commitments = bytes(POINT_SIZE * compute_threshold(MAX_CLUSTER_SIZE))
     positions = tuple(range(1, MAX_CLUSTER_SIZE + 1))
     shares = bytes(MAX_CLUSTER_SIZE * sizes.compute_share_size(manifest))
-    dealers = [frames.SignedCommitments(i, commitments, bytes(64), bytes(32)) for i in positions]
-    proposal = frames.Proposal(bytes(32), positions, shares, commitments)
-    frame = frames.DealerCommitments(bytes(32), proposal, tuple(dealers))
+    frame = frames.Proposal(bytes(32), positions, shares, commitments)
     assert len(encode(frame)) <= frames.MAX_SERVER_FRAME_BYTES
 
 

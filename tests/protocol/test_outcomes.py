@@ -107,37 +107,27 @@ def test_gateways_must_agree_on_the_entry_of_a_receipt():
 
 
 @pytest.mark.parametrize(
-    ("wait_s", "is_grace_ended", "required_count"),
-    [(269, False, 3), (270, False, 3), (272, False, 3), (280, False, 3), (0, True, 3)],
+    ("wait_s", "is_closed"), [(269, False), (270, False), (272, False), (280, False), (0, True)]
 )
-def test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed(
-    wait_s, is_grace_ended, required_count
-):
+def test_refusal_needs_an_honest_gateway_at_any_age_of_the_cast(wait_s, is_closed):
     ledger = create_open_ledger(SERVER_COUNT)
     [voter] = start_voters(ledger, [0])
     voter.wall_time_s += wait_s
-    entry = prove_close(ledger) if is_grace_ended else None
-    device, refusal = (
-        voter.load_device(),
-        frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS, entry),
-    )
-    assert deliver_from_gateways(device, refusal, required_count - 1).retry_after_s == 0
-    assert deliver_from_gateways(device, refusal, required_count).result.reason == "too_few_voters"
+    entry = prove_close(ledger) if is_closed else None
+    device, refusal = voter.load_device(), frames.Refused(frames.RefusalReason.WRONG_CODE, entry)
+    assert deliver_from_gateways(device, refusal, 2).retry_after_s == 0
+    assert deliver_from_gateways(device, refusal, 3).result.reason == "wrong_code"
 
 
-@pytest.mark.parametrize(
-    ("refused_s", "delay_ms", "expected_reason"),
-    [(270, 60_000, "too_few_voters"), (270, 0, None), (10, 60_000, None)],
-)
-def test_delays_beyond_the_deadline_confirm_a_late_refusal(refused_s, delay_ms, expected_reason):
+@pytest.mark.parametrize(("refused_s", "delay_ms"), [(270, 60_000), (270, 0), (10, 60_000)])
+def test_delays_confirm_no_refusal(refused_s, delay_ms):
     [voter] = start_voters(create_open_ledger(SERVER_COUNT), [0])
-    device, redirect = voter.load_device(), frames.RetryAfter(delay_ms)
+    device = voter.load_device()
     voter.wall_time_s += refused_s
-    deliver_from_gateways(device, frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS), 1)
+    deliver_from_gateways(device, frames.Refused(frames.RefusalReason.WRONG_CODE), 1)
     voter.wall_time_s += 275 - refused_s
-    assert deliver_from_gateways(device, redirect, 2).result is None
-    result = deliver_from_gateways(device, redirect, 3).result
-    assert (result and result.reason) == expected_reason
+    assert deliver_from_gateways(device, frames.RetryAfter(delay_ms), SERVER_COUNT).result is None
+    assert device.give_up().result.outcome is Outcome.VOTE_AGAIN
 
 
 def test_seat_in_a_cluster_that_never_opened_ends_once_an_honest_gateway_says_so():

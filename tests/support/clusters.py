@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from random import Random
 
+import pytest
 from msgspec.structs import replace
 
 from ruvera.election.amendments import Amended, AmendmentKind
@@ -12,6 +13,7 @@ from ruvera.election.credentials import Credential, generate_credential
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import ClusterAborted
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
+from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
 from ruvera.protocol.device import Device, Step
@@ -120,6 +122,18 @@ def start_exposed_voters(ledger: LedgerBuilder, exposure_counts: Iterable[int], 
         voter.cast_ballot(0)
         voters.append(voter)
     return voters
+
+
+def create_unchecked_roster(voters: Sequence[LocalVoter]) -> frames.Roster:
+    """Return the roster of `voters`, even if an honest coordinator would refuse it."""
+    ledger = voters[0].ledger
+    electorate = Electorate(ledger.election.roll, ledger.state.amendments)
+    return build_roster(electorate, bytes(32), [voter.join.header for voter in voters])
+
+
+def assert_frame_refused(voter: LocalVoter, frame: frames.ServerFrame, reason: str) -> None:
+    with pytest.raises(VerificationError, match=reason):
+        voter.deliver_frame(frame)
 
 
 def create_welcome(ledger: LedgerBuilder, voter_index: int = 0, **changes) -> frames.Welcome:

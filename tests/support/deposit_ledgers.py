@@ -8,7 +8,7 @@ from ruvera.crypto.group import SCALAR_SIZE
 from ruvera.election import deposit_entries, entries
 from ruvera.election.deposit_entries import DepositSummary, sign_trustee_entry
 from ruvera.election.entries import Verdict
-from ruvera.election.limits import compute_holder_count
+from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE, MIN_SET_SIZE, compute_holder_count
 from ruvera.ledger.deposits import OpenSet
 from ruvera.serialization import encode
 from tests.support.elections import OFFICER_KEY, TestElection, create_test_election
@@ -125,6 +125,21 @@ def create_restoration(ledger: LedgerBuilder) -> deposit_entries.SetRestored:
     summaries = tuple(deposit.summary for deposit in open_set.members)
     opening = encode(ledger.prove_entry(open_set.opened_index))
     return deposit_entries.SetRestored(opening, open_set.recovery_digest, summaries)
+
+
+def count_in_last_set(ledger: LedgerBuilder, voters: Sequence[int]) -> list[int]:
+    """On a copy of `ledger`, end the grace after fallback deposits of `voters`, and commit a set.
+
+    The last ten members of the roll deposit exclusively. Return those of `voters` with a receipt.
+    """
+    copy, roll_size = DepositLedgerBuilder(ledger.election, ledger.log), ledger.manifest.roll_size
+    for start in range(0, len(voters), MAX_DEPOSIT_BATCH_SIZE):
+        copy.record_deposits(voters[start : start + MAX_DEPOSIT_BATCH_SIZE], is_exclusive=False)
+    copy.record_deposits(range(roll_size - MIN_SET_SIZE, roll_size))
+    copy.check_deposits()
+    copy.end_grace()
+    assert copy.commit_set(copy.open_set()).is_accepted
+    return [voter for voter in voters if copy.state.get_receipt_index(voter) is not None]
 
 
 def open_deposit_ledger(voter_count: int = 100, trustee_count: int = 4) -> DepositLedgerBuilder:

@@ -386,6 +386,15 @@ def open_ledger(election: TestElection) -> LedgerBuilder:
     return ledger
 
 
+def append_cluster_opening(
+    ledger: LedgerBuilder, coordinator: int, voters=(), signer=None, cluster_id=None, lobby=None
+) -> Verdict:
+    """Append a ClusterOpened that `signer`, by default `coordinator`, has signed."""
+    cluster_id = cluster_id or ledger.rng.randbytes(32)
+    entry = entries.ClusterOpened(cluster_id, coordinator, tuple(voters), (), lobby)
+    return ledger.append_signed_entry(entry, coordinator if signer is None else signer)
+
+
 def build_complete_ledger(election: TestElection) -> LedgerBuilder:
     """Return a ledger with every entry type, for 5 servers, 40 voters and 3 options.
 

@@ -64,18 +64,18 @@ test("a damaged state under another code exposes nobody else", async () => {
   expect(await getExposureCount()).toBe(0);
 });
 
-test("a damaged sum count yields the strictest exposure count", async () => {
+test("a damaged sum count counts as an exposure", async () => {
   const tag = hashFields("sum-count-key", credential.voterIndex, manifest.digest);
   const state = { data: Uint8Array.of(0), copy: Uint8Array.of(1) };
   await updateRow(SUM_COUNT_KEY_PREFIX + bytesToHex(tag), () => ({ state }));
-  expect(await getExposureCount()).toBe(2);
+  expect(await getExposureCount()).toBe(1);
 });
 
-test("a replaced code's damaged state yields the strictest exposure count", async () => {
+test("a replaced code's damaged state counts as an exposure", async () => {
   const history = new ExposureHistory(manifest.digest, credential, `${KEY_PREFIX}/other`);
   await history.restoreExposureCount(null);
   await saveOtherState(Uint8Array.of(1));
-  expect(await getExposureCount()).toBe(2);
+  expect(await getExposureCount()).toBe(1);
 });
 
 test("a failed read of a replaced code's state does not reset the exposure count", async () => {

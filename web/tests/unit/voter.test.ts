@@ -20,7 +20,8 @@ const VOTER_KEY_INDEX = 4;
 const OPENING_ENTRY_INDEX = 8;
 const RECEIPT_INDEX = 10;
 const RESPONSE_TIME_INDEX = 5;
-const REFUSAL = getDeviceVector("too few voters after the grace").frame;
+// One server's receipt ends a cast if faultLimit is 0. It is that of another device's ballot.
+const COUNTED = getDeviceVector("receipt").frame;
 const options = { signal: new AbortController().signal, onProgress: () => undefined };
 const setRealTimeout = setTimeout;
 
@@ -79,7 +80,7 @@ beforeEach(() => {
   vi.stubGlobal("navigator", { userAgent: "Gecko/20100101 Firefox/140.0" });
   sockets = [];
   isReachable = () => true;
-  getReply = (tag) => (tag === "open" ? WELCOME : REFUSAL);
+  getReply = (tag) => (tag === "open" ? WELCOME : COUNTED);
 });
 afterEach(() => {
   client.close();
@@ -129,7 +130,7 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
     sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle", 1250]));
   }
   expect(save).toHaveBeenCalledOnce();
-  expect(await client.cast([[1]], options)).toEqual({ reason: "too_few_voters" });
+  expect(await client.cast([[1]], options)).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
@@ -138,7 +139,7 @@ test("resets the backoff once a gateway has admitted the cast to the lobby", asy
   getReply = (tag, index) => {
     if (tag === "open") return WELCOME;
     if (index === 8) sockets[8]?.deliverFrame(encode(["waiting", 1250, false, "lobby", 1250]));
-    return index <= 8 ? redirect : REFUSAL;
+    return index <= 8 ? redirect : COUNTED;
   };
   await loadClient();
   await waitForResult(client.cast([[1]], options), 10);
@@ -150,11 +151,11 @@ test("resets the backoff once a gateway has admitted the cast to the lobby", asy
 test("casts with the page's election key, after a Welcome without the key's proof", async () => {
   const fields = decode(WELCOME) as unknown[];
   fields[OPENING_ENTRY_INDEX] = null;
-  getReply = (tag) => (tag === "open" ? encode(fields) : REFUSAL);
+  getReply = (tag) => (tag === "open" ? encode(fields) : COUNTED);
   await loadClient(null, base64.decode(vectors.electionKey));
   expect(await client.open()).toMatchObject({ period: "open", refusal: null });
   expect(client.device.buildOpen()).toMatchObject({ hasElectionKey: true });
-  expect(await client.cast([[1]], options)).toEqual({ reason: "too_few_voters" });
+  expect(await client.cast([[1]], options)).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
@@ -164,13 +165,13 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
   const helloSent = new Promise<void>((resolve) => {
     getReply = (_tag, socketIndex) => {
       resolve();
-      return socketIndex > 0 ? REFUSAL : undefined;
+      return socketIndex > 0 ? COUNTED : undefined;
     };
   });
   const result = client.cast([[1]], options);
   await helloSent;
   await vi.advanceTimersByTimeAsync(150);
-  expect(await result).toEqual({ reason: "too_few_voters" });
+  expect(await result).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
   expect(sockets[1]?.sent[0]?.at(-4)).toBe(150);
 });
@@ -179,7 +180,7 @@ test("signs each Hello for the server of its connection", async () => {
   getReply = (tag) => (tag === "open" ? WELCOME : undefined);
   await loadClient();
   await client.open();
-  getReply = (_tag, socketIndex) => (socketIndex > 0 ? REFUSAL : undefined);
+  getReply = (_tag, socketIndex) => (socketIndex > 0 ? COUNTED : undefined);
   await waitForResult(client.cast([[1]], options));
   expect(sockets).toHaveLength(2);
   for (const { url, sent } of sockets) {
@@ -201,10 +202,10 @@ test("reconnects when an idle connection closes", async () => {
 
 test("keeps its join after one server's invalid frame, but not after a second one's", async () => {
   const { frame } = getDeviceVector("roster of nine");
-  const replies = [WELCOME, frame, frame, REFUSAL];
+  const replies = [WELCOME, frame, frame, COUNTED];
   getReply = () => replies.shift();
   await loadClient();
-  expect(await waitForResult(client.cast([[0]], options))).toEqual({ reason: "too_few_voters" });
+  expect(await waitForResult(client.cast([[0]], options))).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
   expect(joins[1]).toEqual(joins[0]);
@@ -223,10 +224,10 @@ test.each(["cast", "resume"])("the Hello of a %s states the time of a slow write
 
 test("a reloaded page also replaces its join after two servers' invalid frames", async () => {
   const { frame, state } = getDeviceVector("roster of nine");
-  const replies = [frame, frame, REFUSAL];
+  const replies = [frame, frame, COUNTED];
   getReply = () => replies.shift();
   await loadClient(state, base64.decode(vectors.electionKey));
-  expect(await waitForResult(client.resume(options))).toEqual({ reason: "too_few_voters" });
+  expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent[0]?.[3]);
   expect(joins[2]).not.toEqual(joins[0]);
@@ -290,7 +291,7 @@ test("keeps trying without the election key, at bounded intervals", async () => 
     .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
   expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(MAX_BACKOFF_MS);
   expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
-  expect(await waitForResult(result, 10)).toEqual({ reason: "too_few_voters" });
+  expect(await waitForResult(result, 10)).toMatchObject({ reason: "already_voted" });
 });
 
 test("an outage does not raise Firefox's delay of WebSockets above 2 s", async () => {
@@ -383,7 +384,7 @@ test.for([-3_600_000, 600_000])(
     await loadClient();
     getReply = (tag) => {
       vi.setSystemTime(stepMs);
-      return tag === "open" ? WELCOME : REFUSAL;
+      return tag === "open" ? WELCOME : COUNTED;
     };
     await client.cast([[1]], options);
     expect(sockets[0]?.sent[1]?.at(-4)).toBe(0);
@@ -494,6 +495,6 @@ test("a minimized state keeps an unresolved seat, but no cast and no undealt joi
 
 test("a damaged state is replaced by an exposed one, but a later version is refused", async () => {
   await loadClient(getDeviceVector("roster").state.slice(0, -1));
-  expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 2 });
+  expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 1 });
   await expect(loadClient(encode({ version: 4 }))).rejects.toThrow("malformed device state");
 });
