@@ -141,7 +141,8 @@ def record_lobby(recorder: Recorder) -> None:
     recorder.add_valid("redirect to an unknown server", frames.RetryAfter(750, 3))
     recorder.add_valid("queued", frames.Waiting(5000, False, frames.WaitReason.QUEUED))
     for reason in frames.RefusalReason:
-        add_case = recorder.add_invalid if reason.value == "closed" else recorder.add_valid
+        needs_proof = reason.value in ("closed", "cancelled")
+        add_case = recorder.add_invalid if needs_proof else recorder.add_valid
         add_case(f"refusal {reason.value}", frames.Refused(reason))
     recorder.add_valid("repeated refusal", *[frames.Refused(frames.RefusalReason.NOT_OPEN)] * 2)
     recorder.add_invalid("unknown tag", ["unknown"])

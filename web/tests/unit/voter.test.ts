@@ -205,7 +205,9 @@ test("keeps its join after one server's invalid frame, but not after a second on
   const replies = [WELCOME, frame, frame, COUNTED];
   getReply = () => replies.shift();
   await loadClient();
-  expect(await waitForResult(client.cast([[0]], options))).toMatchObject({ reason: "already_voted" });
+  expect(await waitForResult(client.cast([[0]], options))).toMatchObject({
+    reason: "already_voted",
+  });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent.at(-1)?.[3]);
   expect(joins[1]).toEqual(joins[0]);
@@ -227,7 +229,7 @@ test("a reloaded page also replaces its join after two servers' invalid frames",
   const replies = [frame, frame, COUNTED];
   getReply = () => replies.shift();
   await loadClient(state, base64.decode(vectors.electionKey));
-  expect(await waitForResult(client.resume(options))).toMatchObject({ reason: "already_voted" });
+  expect(await waitForResult(client.resume(options))).toHaveProperty("receipt");
   expect(listSentTags()).toEqual([["hello"], ["hello"], ["hello"]]);
   const joins = sockets.map((socket) => socket.sent[0]?.[3]);
   expect(joins[2]).not.toEqual(joins[0]);
@@ -264,17 +266,25 @@ test("a refusal from before the cast does not confirm a later one", async () => 
 });
 
 test("votes again through another gateway", async () => {
+  const refusal = getDeviceVector("refusal wrong_code").frame;
+  getReply = (tag) => (tag === "open" ? WELCOME : refusal);
   await loadClient();
-  for (let index = 0; index < 2; index++) await waitForResult(client.cast([[0]], options));
-  expect(new Set(sockets.map((socket) => socket.url.split("?")[0])).size).toBe(2);
+  for (let index = 0; index < 2; index++) {
+    expect(await waitForResult(client.cast([[0]], options), 10)).toEqual({ reason: "wrong_code" });
+  }
+  const urls = sockets.map((socket) => socket.url.split("?")[0]);
+  expect(urls).toHaveLength(4); // Each cast needs the refusals of two servers.
+  expect(urls[2]).not.toBe(urls[1]);
 });
 
-test("sends no deal that it could not persist", async () => {
+test("sends no deal that it could not persist, and requests a deposit instead", async () => {
   const { frame, state } = getDeviceVector("roster");
-  getReply = (tag) => (tag === "open" ? WELCOME : frame);
+  const replies = [WELCOME, frame];
+  getReply = () => replies.shift() ?? COUNTED;
   (await loadClient(state)).mockRejectedValue(new StorageError("disk full"));
-  await expect(client.resume(options)).rejects.toThrow(StorageError);
-  expect(listSentTags()).toEqual([["open", "hello"]]);
+  expect(await waitForResult(client.resume(options), 10)).toHaveProperty("receipt");
+  expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
+  expect(sockets[1]?.sent[0]?.at(-1)).toBe("exclusive");
 });
 
 test("keeps trying without the election key, at bounded intervals", async () => {
