@@ -23,6 +23,7 @@ from msgspec.structs import astuple, replace
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_entries import DepositSummary, DepositVoided
+from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import Phase
 from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
@@ -223,7 +224,7 @@ class DepositMachine(RuleBasedStateMachine):
         speculative = ledger.state.create_copy()
         opening = ledger.create_set_opening(trustees)
         if speculative.count_set_members(trustees):
-            speculative.apply_entry(opening, entries.Verdict())
+            apply_entry(speculative, opening, entries.Verdict())
             set_id = list(speculative.deposits.open_sets)[-1]
             ledger.append_entry(entries.ClusterReassigned(set_id, 0, 1))
             assert ledger.append_entry(opening).is_accepted

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.entries import RollbackReported, encode_entry, try_decode_entry
+from ruvera.ledger.effects import lifecycle
 from ruvera.ledger.rollbacks import classify_checkpoint
 from ruvera.ledger.state import ElectionState
 from tests.simulation.faults import FaultInjector
@@ -180,14 +181,14 @@ def accept_duplicate_reports():
 
 
 def patch_retirement(list_omitted_digests):
-    record_recovery = ElectionState._record_recovery
+    record_recovery = lifecycle.record_recovery
 
     def record_without_retiring(state, entry):
         omitted_digests = list_omitted_digests(state)
         record_recovery(state, entry)
         state.retired_digests.difference_update(omitted_digests)
 
-    return patch.object(ElectionState, "_record_recovery", record_without_retiring)
+    return patch.object(lifecycle, "record_recovery", record_without_retiring)
 
 
 def keep_earlier_digest():

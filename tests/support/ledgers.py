@@ -177,7 +177,7 @@ def get_state_fields(state: ElectionState) -> dict[str, object]:
         "amendments": state.amendments.entries,
         "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
         "trustee_key": vars(state.trustee_key),
-        "_voters": vars(state._voters),
+        "voters": vars(state.voters),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }
 

@@ -31,6 +31,7 @@ from ruvera.election.record_lines import (
 from ruvera.election.roll import Roll
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.evidence_check import SubtotalEvidence
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.state import ElectionState
@@ -100,7 +101,7 @@ class LedgerReplay:
             raise VerificationError(f"{_describe_entry(line.index, entry)}: {'; '.join(faults)}")
         if isinstance(entry, ElectionClosed) and verdict.is_accepted:
             self._check_evidence_exhausted()
-        self.state.apply_entry(entry, verdict)
+        apply_entry(self.state, entry, verdict)
         self.tree.append(leaf_hash)
         return entry if verdict.is_accepted else None
 

@@ -16,6 +16,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
@@ -103,7 +104,7 @@ class ElectionMachine:
             verdict = judge_entry(state, entry, is_prevalidated, get_root)
         else:
             verdict = _decode_known_verdict(known_verdict)
-        state.apply_entry(entry, verdict)
+        apply_entry(state, entry, verdict)
         self._uncommitted.append((payload, verdict, entry))
         return known_verdict or encode_verdict(verdict)
 
@@ -126,7 +127,7 @@ class ElectionMachine:
         while (index := self.committed.size) < size:
             payload, verdict, entry = self._uncommitted.popleft()
             entry = entry or try_decode_entry(payload)
-            self.committed.apply_entry(entry, verdict)
+            apply_entry(self.committed, entry, verdict)
             if entry is not None:
                 for listener in self._listeners[type(entry)]:
                     listener(index, entry, verdict)
@@ -170,5 +171,5 @@ class ElectionMachine:
             self._speculative = self.committed.create_copy()
             for payload, verdict, entry in self._uncommitted:
                 entry = entry or try_decode_entry(payload)
-                self._speculative.apply_entry(entry, verdict)
+                apply_entry(self._speculative, entry, verdict)
         return self._speculative

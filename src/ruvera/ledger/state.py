@@ -1,13 +1,11 @@
-"""The election state after a prefix of the ledger, and the effect of each accepted entry."""
+"""The election state after a prefix of the ledger."""
 
 from array import array
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from copy import copy
 from enum import Enum
 from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from ruvera.crypto.elgamal import encode_ciphertexts
 from ruvera.crypto.group import Point
@@ -16,69 +14,30 @@ from ruvera.crypto.threshold import (
     Dealing,
     JointKey,
     combine_dealings,
-    combine_decryption_shares,
-    remove_key_part,
 )
-from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, VotingResumed
+from ruvera.election.amendments import AmendmentLog
 from ruvera.election.decision_entries import (
-    CancellationRequested,
-    ElectionCancelled,
-    OperatorApproved,
-    PaperCounted,
     compute_decision_digest,
 )
 from ruvera.election.deposit_entries import (
-    DepositEntry,
-    DepositsAbandoned,
-    DepositsChecked,
-    DepositsRecorded,
-    DepositVoided,
-    SetConfirmed,
     SetOpened,
-    SetReleased,
-    SetRestored,
-    compute_set_id,
 )
 from ruvera.election.entries import (
-    ClusterAborted,
     ClusterOpened,
-    ClusterReassigned,
-    DealerAccused,
-    DecryptionShared,
     ElectionClosed,
-    ElectionOpened,
-    Entry,
-    GraceEndBounded,
-    GraceEnded,
-    GraceStarted,
-    GraceTicked,
-    KeyDealt,
-    KeyShareConfirmed,
-    OfficerWaived,
     Recovered,
-    RollbackReported,
     Statements,
-    SubtotalCommitted,
-    TermStarted,
-    Verdict,
-    VotingTicked,
     convert_to_ms,
 )
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
-from ruvera.election.paper import PaperReport, add_public_counts, sum_paper_ballots
-from ruvera.election.result import Tally, build_tally
-from ruvera.election.segment_entries import SegmentEncoded
-from ruvera.election.trustee_key_entries import TrusteeKeyEntry
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.election.paper import PaperReport
+from ruvera.election.result import Tally
 from ruvera.ledger.decisions import Decisions, compute_cancellation_root
-from ruvera.ledger.deposits import DepositState, OpenSet
+from ruvera.ledger.deposits import DepositState
 from ruvera.ledger.pending_deposits import AvailableCounts, RecordedDeposit
 from ruvera.ledger.segments import SegmentTable
 from ruvera.ledger.suspensions import (
-    DISSOLVE_SCORE,
-    STALL_SCORE,
-    SUBTOTALS_PER_DISCOUNT,
     FailureScores,
 )
 from ruvera.ledger.ticks import GraceTicks, VotingTicks
@@ -146,7 +105,7 @@ class Rollback(NamedTuple):
 
 
 class ElectionState:
-    """A deterministic function of the manifest and the entries. Only `apply_entry` modifies it.
+    """A deterministic function of the manifest and the entries. Only `effects` modifies it.
 
     Every `voter_index` argument must be less than `amendments.index_count`.
     """
@@ -158,7 +117,7 @@ class ElectionState:
         self.amendments = AmendmentLog(manifest)
         self.amendment_indexes = array("I")
         # The accepted entries other than openings, subtotals, segments, DepositEntry and ticks.
-        self._other_indexes = array("I")
+        self.other_indexes = array("I")
         self.term = 0
         self.recoveries: list[Recovery] = []
         # A recovery may have dropped amendments, so voting waits until the officer confirms it.
@@ -187,15 +146,15 @@ class ElectionState:
         self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
         self.opened_cluster_count = 0
         self.abort_count = 0
-        self._failure_scores = FailureScores(manifest.fault_limit)
+        self.failure_scores = FailureScores(manifest.fault_limit)
         self.subtotal_indexes = array("I")
         self.segments = SegmentTable()
         self.ballot_count = 0
         self.turnout = TurnoutHistogram(manifest)
         self.encrypted_total = EncryptedTotal(manifest.slot_count)
-        self._cluster_end_indexes: dict[bytes, int] = {}
+        self.cluster_end_indexes: dict[bytes, int] = {}
 
-        self._voters = VoterTable(manifest.roll_size)
+        self.voters = VoterTable(manifest.roll_size)
         self.deposits = DepositState(manifest)
 
         self.voting_ticks = VotingTicks(manifest.opens_at_s)
@@ -207,7 +166,7 @@ class ElectionState:
         self.max_grace_end_s: float | None = None
         # The counted ballots of the clusters that opened in the grace.
         self.grace_ballot_count = 0
-        self._grace_clusters: set[bytes] = set()
+        self.grace_clusters: set[bytes] = set()
 
         self.decisions = Decisions(manifest.quorum)
         # The ElectionClosed or the ElectionCancelled. Only the first is a `closing_entry`.
@@ -240,7 +199,7 @@ class ElectionState:
     @property
     def suspended_servers(self) -> frozenset[int]:
         """The servers, at most 2f, that may be neither a lobby nor a coordinator."""
-        return self._failure_scores.suspended_servers
+        return self.failure_scores.suspended_servers
 
     @property
     def is_awaiting_recovery(self) -> bool:
@@ -330,17 +289,17 @@ class ElectionState:
 
     def get_reserving_cluster(self, voter_index: int) -> bytes | None:
         """Return the ID of the open cluster that reserves the voter, if any."""
-        return self._voters.get_reserving_cluster(voter_index)
+        return self.voters.get_reserving_cluster(voter_index)
 
     def get_receipt_index(self, voter_index: int) -> int | None:
         """Return the ledger index of the subtotal that counts the voter, if any."""
-        return self._voters.get_receipt_index(voter_index)
+        return self.voters.get_receipt_index(voter_index)
 
     def get_cluster_end_index(self, cluster_id: bytes) -> int | None:
         """Return the ledger index of the entry that committed or aborted the cluster, if any."""
         if self.deposits.is_set(cluster_id):
             return self.deposits.get_set_end_index(cluster_id)
-        return self._cluster_end_indexes.get(cluster_id)
+        return self.cluster_end_indexes.get(cluster_id)
 
     def has_deposit(self, voter_index: int) -> bool:
         """Return whether the voter has a deposit that is pending or in an open set."""
@@ -386,18 +345,18 @@ class ElectionState:
 
     def is_free(self, voter_index: int) -> bool:
         """Return whether the voter is neither reserved nor counted."""
-        return self._voters.is_free(voter_index)
+        return self.voters.is_free(voter_index)
 
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` whom no cluster can reserve now."""
-        voters = self._voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
+        voters = self.voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
         is_excluded = self.deposits.is_excluded_from_clusters
         return [voter for voter in voter_indexes if voter in voters or is_excluded(voter)]
 
     def list_retained_indexes(self) -> list[int]:
         """Return the accepted entries, but none of ticks, subtotals, deposits or past openings."""
         indexes = [cluster.opened_index for cluster in self.open_clusters.values()]
-        return sorted([*self._other_indexes, *(index for index in indexes if index is not None)])
+        return sorted([*self.other_indexes, *(index for index in indexes if index is not None)])
 
     def create_copy(self) -> "ElectionState":
         """Return an independent copy. Containers hold immutable values, so one level suffices."""
@@ -406,270 +365,3 @@ class ElectionState:
             if isinstance(value, _MUTABLE_TYPES):
                 setattr(result, name, copy(value))
         return result
-
-    def apply_entry(self, entry: Entry | None, verdict: Verdict) -> None:
-        """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
-        if verdict.is_accepted:
-            # Every server applies these two twice for each cluster, and `match` is slower.
-            if type(entry) is ClusterOpened:
-                self._open_cluster(entry, verdict)
-            elif type(entry) is SubtotalCommitted:
-                self._count_subtotal(entry)
-            elif type(entry) is VotingTicked:
-                self.voting_ticks = self.voting_ticks.add_tick(
-                    entry.interval_index, entry.is_certain
-                )
-            elif type(entry) is GraceTicked:
-                self.grace_ticks = self.grace_ticks.add_tick(entry)
-            elif type(entry) is SegmentEncoded:
-                self.segments.add_segment(entry.ordinals, self.size)
-            elif isinstance(entry, DepositEntry):
-                self._apply_deposit_entry(entry, verdict)
-            else:
-                self._other_indexes.append(self.size)
-                self._apply_other_entry(entry, verdict)
-        self.size += 1
-
-    def _apply_deposit_entry(self, entry: DepositEntry, verdict: Verdict) -> None:
-        match entry:
-            case DepositsRecorded():
-                self.deposits.record_deposits(entry, verdict.conflicts, self.size)
-            case DepositsChecked():
-                self.deposits.record_checks(entry)
-            case DepositVoided():
-                self.deposits.void_deposit(entry.voter_index)
-            case SetOpened():
-                self._open_set(entry)
-            case SetRestored():
-                members = self.deposits.restore_deposits(entry.deposits)
-                exclusive_count = self.deposits.count_exclusive(entry.deposits)
-                self._add_set(members, exclusive_count, entry.recovery_digest)
-            case SetConfirmed() | SetReleased():
-                self.deposits.advance_set(entry)
-            case DepositsAbandoned():
-                if not self.deposits.abandon_blocking_deposits():
-                    self.deposits.abandon_deposits(self.size)
-
-    def _open_set(self, entry: SetOpened) -> None:
-        counts = self.count_set_members(entry.trustees, bool(entry.statements))
-        if counts is None:
-            raise InvariantError(f"the accepted entry {self.size} opens no set")
-        members = self.deposits.pending.list_oldest(entry.trustees, counts)
-        self._add_set(members, counts.exclusive_count, self.recovery_digest, entry.trustees)
-
-    def _add_set(
-        self,
-        members: Sequence[RecordedDeposit],
-        exclusive_count: int,
-        recovery_digest: bytes,
-        trustees: tuple[int, ...] = (),
-    ) -> None:
-        digests = (deposit.digest for deposit in members)
-        open_set = OpenSet(
-            compute_set_id(self.manifest.digest, recovery_digest, digests),
-            trustees,
-            tuple(members),
-            exclusive_count,
-            self.size,
-            recovery_digest,
-            self.prefix_digest,
-            len(self.amendments.entries),
-        )
-        self.deposits.add_set(open_set)
-
-    def _apply_other_entry(self, entry: Entry | None, verdict: Verdict) -> None:
-        match entry:
-            case ClusterReassigned():
-                self._reassign_cluster(entry)
-            case ClusterAborted():
-                self._abort_cluster(entry, verdict)
-            case KeyDealt():
-                self.dealings[entry.dealer] = entry.dealing
-            case DealerAccused():
-                del self.dealings[entry.dealer]
-                self.disqualified_dealers.add(entry.dealer)
-                # The next dealer set has a different key, and therefore different shares.
-                self.confirmed_servers.clear()
-                self.trustee_key.key_signatures.clear()
-            case KeyShareConfirmed():
-                self.confirmed_servers.add(entry.server)
-            case ElectionOpened():
-                self.phase = Phase.OPEN
-                self.election_key = Point.decode(entry.election_key)
-                self.opened_index = self.size
-                self._update_prefix_digest()
-            case TermStarted():
-                self.term = max(self.term, entry.term)
-            case RollbackReported():
-                self.rollbacks.append(Rollback(self.size, entry.size))
-                self.reported_digests.append(entry.recovery_digest)
-            case Recovered():
-                self._record_recovery(entry)
-            case VotingResumed():
-                self.unconfirmed_recovery, self.is_officer_waived = None, False
-            case OfficerWaived():
-                self.is_officer_waived = True
-            case Amended():
-                self._apply_amendment(entry)
-            case GraceStarted():
-                self.grace_started_index = self.size
-            case GraceEndBounded():
-                self.max_grace_end_s = entry.max_end_ms / 1000
-            case GraceEnded():
-                self.grace_ended_index, self.grace_ended_at_s = self.size, entry.ended_at_ms / 1000
-                self.unconfirmed_recovery = None
-                self.decisions = self.decisions.discard_pending()
-                # Trustees accept the voters of a dropped set only after the officer's resumption.
-                if self.is_officer_waived:
-                    self.deposits.abandon_deposits(self.size)
-            case PaperCounted():
-                self._count_paper(entry)
-            case CancellationRequested():
-                self.decisions = self.decisions.add_request(entry)
-            case OperatorApproved():
-                self.decisions = self.decisions.add_approval(entry.server)
-            case ElectionCancelled():
-                self.phase, self.unconfirmed_recovery = Phase.CANCELLED, None
-                self.closed_index = self.grace_ended_index = self.size
-                self.deposits.abandon_deposits(self.size)
-            case ElectionClosed():
-                self.phase = Phase.CLOSED
-                self.closed_index, self.closing_entry = self.size, entry
-            case DecryptionShared():
-                self.decryption_shares[entry.server] = entry.share
-                if len(self.decryption_shares) == self.manifest.decryption_threshold:
-                    self._decrypt_total()
-            case _ if isinstance(entry, TrusteeKeyEntry):
-                self.trustee_key.apply_entry(entry)
-
-    def _count_paper(self, entry: PaperCounted) -> None:
-        self.decisions = self.decisions.add_paper(entry)
-        if entry.ballots and self.election_key is not None:
-            ciphertexts = sum_paper_ballots(self.manifest, self.election_key, entry)
-            self.encrypted_total.add_subtotal(ciphertexts)
-
-    def _record_recovery(self, entry: Recovered) -> None:
-        self.decisions = self.decisions.discard_pending()
-        signers = sorted(item.server_index for item in entry.statements)
-        fields = (self.recovery_digest, entry.term, entry.index, entry.nonce)
-        self.retired_digests.update([self.recovery_digest, *self.reported_digests])
-        # So a replayed entry cannot yield a digest that it retires, nor fit an old VotingResumed.
-        self.recovery_digest = hash_fields("recoveries", *fields, *self.reported_digests)
-        self.reported_digests = []
-        self.recoveries.append(Recovery(self.size, tuple(signers), self.recovery_digest))
-        # Clearing a fallback check could reopen a total whose root the servers have signed.
-        if not self.is_online_total_final:
-            self.deposits.pending.clear_checks()
-            for cluster_id, cluster in list(self.open_clusters.items()):
-                self._end_cluster(cluster_id, cluster.reserved_voters, is_exposing=True)
-        is_amendable = self.manifest.officer_key is not None and self.grace_ended_index is None
-        if is_amendable:
-            self.unconfirmed_recovery, self.is_officer_waived = entry, False
-
-    def _apply_amendment(self, entry: Amended) -> None:
-        self.amendments.append(entry)
-        self.amendment_indexes.append(self.size)
-        self._update_prefix_digest()
-        if entry.kind is AmendmentKind.ADD:
-            self._voters.add_voter()
-        elif entry.kind is AmendmentKind.EXTEND:
-            self.grace_started_index, self.grace_ballot_count = None, 0
-            self.grace_ticks = GraceTicks()
-            self._grace_clusters.clear()
-            self.turnout.extend_period(entry.closes_at_s)
-
-    def _update_prefix_digest(self) -> None:
-        election_key = self.election_key.encode() if self.election_key else b""
-        self.prefix_digest = hash_fields("ledger-prefix", election_key, self.amendments.digest)
-
-    def _open_cluster(self, entry: ClusterOpened, verdict: Verdict) -> None:
-        cluster_id, voters = entry.cluster_id, entry.voter_indexes
-        if verdict.unreserved_voters:
-            voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
-        number = self._voters.reserve_voters(cluster_id, voters)
-        self.deposits.reserve_voters(voters)
-        self.opened_cluster_count += 1
-        self.opening_counts[entry.coordinator] += 1
-        self.open_clusters[cluster_id] = OpenCluster(
-            entry.coordinator,
-            0,
-            voters,
-            entry.holders,
-            entry,
-            self.prefix_digest,
-            number,
-            self.size,
-            len(self.amendments.entries),
-        )
-        if self.grace_started_index is not None:
-            self._grace_clusters.add(entry.cluster_id)
-
-    def _reassign_cluster(self, entry: ClusterReassigned) -> None:
-        # An unknown ID belongs to a coordinator that failed before ClusterOpened committed.
-        cluster = self.open_clusters.get(entry.cluster_id, OpenCluster(entry.coordinator, 0))
-        self.open_clusters[entry.cluster_id] = replace(
-            cluster, coordinator=entry.coordinator, epoch=entry.epoch
-        )
-
-    def _count_subtotal(self, entry: SubtotalCommitted) -> None:
-        subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
-        ballot_count = len(subtotal.voter_indexes)
-        if cluster_id in self.deposits.open_sets:
-            self.deposits.commit_set(cluster_id, self.size)
-            number = self._voters.reserve_voters(cluster_id, subtotal.voter_indexes)
-            self._voters.end_cluster(number, (), self.size)
-        else:
-            self._commit_cluster(cluster_id, subtotal.voter_indexes)
-        self.subtotal_indexes.append(self.size)
-        if len(self.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
-            self._failure_scores = self._failure_scores.apply_discount(1)
-        self.ballot_count += ballot_count
-        self.turnout.add_ballots(entry.wall_time_s, ballot_count)
-        self.encrypted_total.add_subtotal(subtotal.ciphertexts)
-
-    def _commit_cluster(self, cluster_id: bytes, voters: tuple[int, ...]) -> None:
-        cluster = self.open_clusters[cluster_id]
-        if cluster_id in self._grace_clusters:
-            self.grace_ballot_count += len(voters)
-        absent_voters: Collection[int] = ()
-        if len(cluster.reserved_voters) > len(voters):
-            absent_voters = set(cluster.reserved_voters).difference(voters)
-        self._end_cluster(cluster_id, absent_voters)
-
-    def _abort_cluster(self, entry: ClusterAborted, verdict: Verdict) -> None:
-        cluster = self.open_clusters[entry.cluster_id]
-        if (opening := cluster.opening) is not None:
-            servers = [opening.coordinator, opening.lobby]
-            score = DISSOLVE_SCORE if verdict.is_dissolved else STALL_SCORE
-            for server in dict.fromkeys(servers):
-                if server is not None:
-                    self._failure_scores = self._failure_scores.add_failure(server, score)
-            self.abort_count += 1
-        self._end_cluster(entry.cluster_id, cluster.reserved_voters, not verdict.is_dissolved)
-
-    def _end_cluster(
-        self, cluster_id: bytes, freed_voters: Collection[int], is_exposing: bool = False
-    ) -> None:
-        """Remove an open cluster. Its reserved voters are counted, except for `freed_voters`."""
-        cluster = self.open_clusters.pop(cluster_id)
-        if cluster.opening is not None:
-            self.opening_counts[cluster.opening.coordinator] -= 1
-            self.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
-        self._cluster_end_indexes[cluster_id] = self.size
-        self._grace_clusters.discard(cluster_id)
-        self._voters.end_cluster(cluster.number, freed_voters, self.size)
-
-    def _decrypt_total(self) -> None:
-        """Set `tally`, or `decryption_error` if a forged subtotal made the sum impossible."""
-        total = self.encrypted_total.get_ciphertexts()
-        if self.manifest.has_trustee_key:
-            total = tuple(remove_key_part(total, self.trustee_key.decryption_shares))
-        try:
-            count = self.encrypted_ballot_count
-            values = combine_decryption_shares(total, self.decryption_shares, count)
-            tally = build_tally(self.manifest, values, count)
-            self.tally = add_public_counts(tally, self.report_paper())
-        except VerificationError as error:
-            self.decryption_error = str(error)
-            return
-        self.phase = Phase.DECRYPTED
