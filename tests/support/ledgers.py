@@ -178,6 +178,7 @@ def get_state_fields(state: ElectionState) -> dict[str, object]:
         "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
         "trustee_key": vars(state.trustee_key),
         "voters": vars(state.voters),
+        "segments": vars(state.segments),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }
 
