@@ -124,7 +124,8 @@ def test_record_and_translation_give_a_certificate_and_the_final_files_of_a_site
     listed_voters = json.loads(Path("site/final/voters/0.json").read_text())["voters"]
     entry = json.loads(Path("receipt.json").read_text())["entry"]
     assert listed_voters[voters[0]["voter_index"]]["ledger_index"] == entry["index"]
-    published_entries = json.loads(Path("site/final/entries/0.json").read_text())
+    (entries_path,) = Path("site/final/entries").iterdir()
+    published_entries = json.loads(entries_path.read_text())
     assert published_entries[str(entry["index"])]["payload"] == entry["payload"]
 
 

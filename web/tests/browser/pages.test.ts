@@ -278,7 +278,7 @@ describe("voter page", () => {
     await checkScreen(page, "no_receipt");
   });
 
-  test("a full disk is reported", async () => {
+  test("a full disk leads to a deposit", async () => {
     const page = await openDevice(browser);
     await reviewChoice(page, election.allocateVoter().link, 0);
     await getItem(page.workers(), 0).evaluate(() => {
@@ -287,8 +287,7 @@ describe("voter page", () => {
       };
     });
     await clickButton(page, "Cast my ballot");
-    await waitForHeading(page, "This browser cannot store data");
-    await checkScreen(page, "storage");
+    await waitForHeading(page, "Your ballot is deposited");
   });
 
   test("an aborted transaction does not end the cast", async () => {
@@ -331,7 +330,7 @@ describe("voter page", () => {
     await secondTab.getByRole("radio").first().waitFor();
   });
 
-  test("stalled storage is reported, and no join is sent", async () => {
+  test("stalled storage leads to a deposit, and no join for a cluster is sent", async () => {
     const [page, frames] = [await openDevice(browser), [] as string[]];
     page.on("websocket", (socket) =>
       socket.on("framesent", ({ payload }) => frames.push(String(payload))),
@@ -341,19 +340,35 @@ describe("voter page", () => {
       "void (IDBOpenDBRequest.prototype.addEventListener = () => {})",
     );
     await clickButton(page, "Cast my ballot");
-    await waitForHeading(page, "This browser cannot store data");
-    expect(frames.join()).not.toContain("hello");
+    await waitForHeading(page, "Your ballot is deposited");
+    const hellos = frames.filter((frame) => frame.includes("hello"));
+    expect(hellos.filter((frame) => !frame.endsWith("exclusive"))).toEqual([]);
   });
 
   test("blocked site data leaves open whether the member has a receipt", async () => {
     const [page, voter] = [await openDevice(browser), election.allocateVoter()];
     await prependWorkerSource(
       page,
-      'indexedDB.open = () => { throw new DOMException("", "SecurityError"); };',
+      'navigator.locks.request = () => Promise.reject(new DOMException("", "SecurityError"));',
     );
     await page.goto(voter.link);
     await waitForHeading(page, "This browser cannot store data");
     expect(await page.innerText("main")).toContain("could not confirm whether");
+    await checkScreen(page, "storage");
+  });
+
+  test.for([
+    [
+      "a blocked IndexedDB",
+      'indexedDB.open = () => { throw new DOMException("", "SecurityError"); };',
+    ],
+    ["no IndexedDB", "delete WorkerGlobalScope.prototype.indexedDB;"],
+  ] as const)("a browser with %s deposits", async ([, source]) => {
+    const page = await openDevice(browser);
+    await prependWorkerSource(page, source);
+    await reviewChoice(page, election.allocateVoter().link, 0);
+    await clickButton(page, "Cast my ballot");
+    await waitForHeading(page, "Your ballot is deposited");
   });
 
   test("a member who began in time gets the ballot in an outage after the closing time", async () => {
@@ -437,7 +452,6 @@ describe("voter page", () => {
   test.for([
     { api: "subtle", heading: "This browser cannot encrypt a ballot" },
     { api: "locks", heading: "This browser cannot encrypt a ballot" },
-    { api: "indexedDB", heading: "This browser cannot store data" },
   ])("a browser without $api is told so before the ballot", async ({ api, heading }) => {
     const page = await openDevice(browser);
     await prependWorkerSource(
