@@ -139,8 +139,8 @@ def summarize_count(devices: list[TimedDevice], replay: Replay) -> dict[str, obj
 
 
 def compute_percentiles_s(durations_s: Iterable[float], *percents: float) -> list[float]:
-    """Return the given percentiles of `durations_s`."""
-    values_s = sorted(durations_s)
+    """Return the given percentiles of `durations_s`, or zeros if it is empty."""
+    values_s = sorted(durations_s) or [0.0]
     return [round(values_s[ceil(len(values_s) * percent / 100) - 1], 3) for percent in percents]
 
 
