@@ -45,7 +45,7 @@ from ruvera.election.entries import (
     SubtotalCommitted,
 )
 from ruvera.protocol import frames
-from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.simulator.workload import TraceRow, read_trace
 from tests.simulation.event_loop import VirtualEventLoop
 

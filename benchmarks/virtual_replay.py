@@ -22,7 +22,7 @@ from ruvera.election.manifest import ServerInfo
 from ruvera.errors import InvariantError
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
-from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.roster import derive_cluster, verify_certificate, verify_members
 from ruvera.runtime import Runtime, Storage

@@ -16,7 +16,8 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.state_writer import WRITER_THREAD_NAME
 from ruvera.client.voter import VoterClient
 from ruvera.protocol import frames
-from ruvera.protocol.device import CAST_TIMEOUT_S, Device
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
+from ruvera.protocol.device import Device
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
 from ruvera.protocol.roster import build_roster

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
+from ruvera.protocol.cast_clock import RECENT_RECEIPT_S
 from ruvera.protocol.deposit import verify_deposit
 from ruvera.protocol.depositor import SMALL_ROLL_SIZE
-from ruvera.protocol.device import RECENT_RECEIPT_S
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode

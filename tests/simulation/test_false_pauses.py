@@ -6,7 +6,6 @@ from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.timing import FAILURE_DETECTION_S
-from ruvera.protocol.device import Device
 from tests.simulation.attack_scenarios import (
     FIRST_LEADER,
     GRACE_S,
@@ -226,7 +225,7 @@ def test_outage_under_the_leader_of_a_bare_quorum_pauses_the_grace(is_attacked):
 def test_only_modified_clients_can_begin_after_the_closing_time(election, monkeypatch, is_attacked):
     """A limit: a timely voter may have reached no server before, so none can tell them apart."""
     if is_attacked:
-        monkeypatch.setattr(Device, "_has_begun_late", lambda *_: False)
+        monkeypatch.setattr("ruvera.protocol.cast_clock.CastClock.has_begun_late", lambda *_: False)
     election.schedule_close(1)
     election.world.run_for(11)
     election.wait_for_devices(election.add_devices(12, rtt_ms=70))

@@ -316,8 +316,8 @@ def run_refusals_after_release():
 def test_counted_voter_is_told_not_saved_only_if_a_device_accepts_refusals_after_its_deal():
     run_refusals_after_release()
     with (
-        patch("ruvera.protocol.device._REFUSALS_AFTER_DEAL", tuple(frames.RefusalReason)),
-        patch("ruvera.protocol.device.Device._get_required_refusal_count", lambda _: 1),
+        patch("ruvera.protocol.server_claims._REFUSALS_AFTER_DEAL", tuple(frames.RefusalReason)),
+        patch("ruvera.protocol.server_claims.ServerClaims._get_required_denial_count", lambda _: 1),
         pytest.raises(ViolationError, match=r"^outcome: "),
     ):
         run_refusals_after_release()

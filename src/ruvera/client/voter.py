@@ -25,8 +25,9 @@ from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.protocol.depositor import DepositProof
-from ruvera.protocol.device import CAST_TIMEOUT_S, Device, Stage, Step
+from ruvera.protocol.device import Device, Stage, Step
 from ruvera.protocol.frames import WaitReason
 from ruvera.protocol.outcome import (
     CastResult,

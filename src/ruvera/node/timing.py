@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from ruvera.consensus.liveness import LIVE_TIMEOUT_S
 from ruvera.errors import InvariantError
-from ruvera.protocol.device import CAST_TIMEOUT_S
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.protocol.frames import MAX_RECONNECT_DELAY_S
 
 # A timer of this length fires after the event loop has written the messages that are queued.

@@ -1,7 +1,5 @@
 """The state machine of a voter's device, from the opened ballot to the verified receipt."""
 
-import time
-from collections import defaultdict
 from collections.abc import Callable
 from copy import copy
 from dataclasses import replace
@@ -11,10 +9,9 @@ from random import Random
 
 from msgspec import Struct, structs
 
-from ruvera.crypto.ballot import PreparedBallot, decode_remainder_commitment
-from ruvera.crypto.channel import EXCHANGE_KEY_SIZE, ExchangeKey
+from ruvera.crypto.ballot import PreparedBallot
 from ruvera.crypto.commitments import Opening
-from ruvera.crypto.group import Point, decode_scalars, encode_points, encode_scalars
+from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
 from ruvera.crypto.vector_sharing import PreparedPolynomial
 from ruvera.election.ballot_layout import Choice
@@ -31,24 +28,22 @@ from ruvera.election.receipt import (
 )
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
+from ruvera.protocol.attempts import create_attempt, create_seat, split_ballot
+from ruvera.protocol.cast_clock import CastClock
 from ruvera.protocol.decline import decline_roster
 from ruvera.protocol.depositor import Depositor, DepositProof
 from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
 from ruvera.protocol.digests import (
-    compute_ballot_digest,
-    compute_coefficients_digest,
     compute_commitment_digest,
-    compute_deal_digest,
     compute_gateway_digest,
-    compute_shares_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by, may_be_gateway_fault
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
-from ruvera.protocol.join import PreparedJoin, get_ballot_key, prepare_join, sign_header
+from ruvera.protocol.join import PreparedJoin, get_ballot_key, prepare_join
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import CastResult, build_result
-from ruvera.protocol.pair_keys import PairKeys, derive_pair_keys, derive_pair_secrets
-from ruvera.protocol.roster import Cluster, derive_cluster, verify_members
+from ruvera.protocol.roster import derive_cluster
+from ruvera.protocol.server_claims import ServerClaims, verify_refusal
 from ruvera.protocol.shares import ShareExchange, prepare_polynomial
 from ruvera.protocol.welcome import (
     BallotStatus,
@@ -59,29 +54,8 @@ from ruvera.protocol.welcome import (
 )
 from ruvera.serialization import encode
 
-CAST_TIMEOUT_S = 285.0
-# A stored cast of this age has too little time left, so its resumption starts a new deadline.
-MIN_EXPIRED_CAST_S = 270.0
-# A recovery may drop a receipt or a deposit, and takes longer than this.
-RECENT_RECEIPT_S = 15.0
-# A voter who began in time by the device's clock may be this late by a gateway's.
-CLOCK_TOLERANCE_S = 5.0
-MIN_CLOCK_STEP_S = 1.0
-# A cast has time for this many connections.
-MAX_MISMATCH_COUNT = 16
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
-# From an honest server, each of these shows that no cluster or set can still count the ballot.
-_REFUSALS_AFTER_DEAL = (RefusalReason.WRONG_CODE, RefusalReason.POSTAL, RefusalReason.CLOSED)
-# An honest server that still runs another election or release sends these.
-_MISMATCH_REFUSALS = (
-    RefusalReason.WRONG_ELECTION,
-    RefusalReason.UNSUPPORTED_VERSION,
-    RefusalReason.MALFORMED_FRAME,
-)
-
-# A refusal, a receipt, a deposit's digest, a closing time, or None for the lack of a receipt.
-_Claim = RefusalReason | ReceiptDetails | bytes | float | None
 
 
 class Stage(Enum):
@@ -117,9 +91,8 @@ class Device:
     """One voter on one device. Every method that a server's data reaches may raise
     VerificationError, after which the driver connects to another server.
 
-    `status` is what the gateways have said since `open`. `wall_clock` returns Unix seconds.
-    The driver sets `gateway_name` to the name of the server with which it exchanges frames,
-    and `timer_clock` to the clock of its timeout.
+    `status` is what the gateways have said since `open`. The driver sets `gateway_name` to the name
+    of the server with which it exchanges frames.
     """
 
     _ballot_class = PreparedBallot
@@ -132,8 +105,6 @@ class Device:
         stored_state: bytes | None,
         rng: Random,
     ) -> None:
-        self.wall_clock: Callable[[], float] = time.time
-        self.timer_clock: Callable[[], float] | None = None
         self.gateway_name = ""
         self.status: BallotStatus | None = None
         self._manifest = manifest
@@ -149,12 +120,30 @@ class Device:
         self._prepared_join: PreparedJoin | None = None
         self._prepared_polynomial: PreparedPolynomial | None = None
         self._depositor = Depositor(manifest, self._state, self._cipher, rng)
-        self._agreeing_servers = defaultdict[_Claim, set[str]](set)
+        self._claims = ServerClaims(manifest)
+        self._clock = CastClock(self._state)
         self._response_time_ms = 0
         self._dealt_at_s = self._deposited_at_s = self._receipt_at_s = -inf
-        self._cast_started_s: float | None = None
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
+
+    @property
+    def wall_clock(self) -> Callable[[], float]:
+        """Returns Unix seconds."""
+        return self._clock.wall_clock
+
+    @wall_clock.setter
+    def wall_clock(self, clock: Callable[[], float]) -> None:
+        self._clock.wall_clock = clock
+
+    @property
+    def timer_clock(self) -> Callable[[], float] | None:
+        """The clock of the driver's timeout."""
+        return self._clock.timer_clock
+
+    @timer_clock.setter
+    def timer_clock(self, clock: Callable[[], float]) -> None:
+        self._clock.timer_clock = clock
 
     @property
     def commitment_digests(self) -> tuple[bytes, ...]:
@@ -193,7 +182,7 @@ class Device:
     @property
     def is_receipt_omitted(self) -> bool:
         """Whether a Welcome has lacked the stored receipt. Its gateway may only be lagging."""
-        return None in self._agreeing_servers
+        return None in self._claims
 
     @property
     def has_failed_cast(self) -> bool:
@@ -207,22 +196,14 @@ class Device:
         return self.is_casting and has_join
 
     def get_cast_duration_s(self) -> float:
-        """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S.
-
-        A running cast follows `timer_clock`, so that gateways and the driver share one deadline.
-        """
-        if self._state.cast_at_s is None:
-            return 0.0
-        duration_s = self.wall_clock() - self._state.cast_at_s
-        if self.timer_clock is not None and self._cast_started_s is not None:
-            duration_s = self.timer_clock() - self._cast_started_s
-        return min(max(duration_s, 0.0), CAST_TIMEOUT_S)
+        """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
+        return self._clock.get_cast_duration_s()
 
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self.status, self.is_casting, self._depositor.proof = None, False, None
-        self._agreeing_servers.clear()
-        if self._get_begin_time_s() < self._manifest.opens_at_s:
+        self._claims.clear()
+        if self._clock.get_begin_time_s() < self._manifest.opens_at_s:
             self._state.began_at_s = self.wall_clock()
         return Step(encode(self._state))
 
@@ -239,9 +220,9 @@ class Device:
         """
         state = self._state
         slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
-        self._agreeing_servers.clear()  # An earlier refusal may no longer hold.
+        self._claims.clear()  # An earlier refusal may no longer hold.
         self._depositor.proof = None
-        if state.receipt is not None and self._is_recent(self._receipt_at_s):
+        if state.receipt is not None and self._clock.is_recent(self._receipt_at_s):
             if choice is not None:
                 state.erase_cast()
             reason = "saved" if state.cast_digests else "already_voted"
@@ -256,14 +237,10 @@ class Device:
         if slots is not None and slots != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice = self._cipher.encrypt(slots)
-        is_expired = state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
-        if choice is not None or is_expired:
-            state.cast_at_s, self._cast_started_s = self.wall_clock(), None
-        if self.timer_clock is not None:
-            self._cast_started_s = self.timer_clock() - self.get_cast_duration_s()
+        self._clock.start_cast(is_resumed=choice is None)
         self.is_casting = True
         # Only a Welcome can show whether a voter who began after the closing time is too late.
-        if self._get_begin_time_s() < self._closes_at_s or state.began_in_time:
+        if self._clock.has_begun_in_time(self._closes_at_s):
             self._start_attempt()
         # A gateway that has refused without sending the election key may never update its Welcome.
         is_refused = self._election_key is None and self.status is not None
@@ -306,7 +283,7 @@ class Device:
         frame = frames.decode_server_frame(data)
         if self.deposit_proof is not None and self._depositor.is_denial(frame):
             # One server suffices, since the member only stays until f + 1 prove it again.
-            self._agreeing_servers.pop(self.deposit_proof.digest, None)
+            self._claims.discard_claim(self.deposit_proof.digest)
             self._depositor.proof, self._deposited_at_s = None, -inf
         match frame:
             case frames.Welcome():
@@ -391,18 +368,10 @@ class Device:
             raise InvariantError("the device has no election key")
         return self._election_key
 
-    def _is_recent(self, time_s: float) -> bool:
-        return 0 <= self.wall_clock() - time_s < RECENT_RECEIPT_S
-
     def _is_opening_overdue(self) -> bool:
         """Return whether the gateway may be withholding the Welcome that opens the ballot."""
         is_refused = self.status is not None and self.status.refusal is RefusalReason.NOT_OPEN
         return is_refused and not self.is_casting and self.wall_clock() >= self._manifest.opens_at_s
-
-    def _get_begin_time_s(self) -> float:
-        if self._state.began_at_s is None:
-            self._state.began_at_s = self.wall_clock()
-        return self._state.began_at_s
 
     def _decrypt_choice(self) -> bytes | None:
         """Return the value of each slot, if a choice is stored."""
@@ -411,22 +380,16 @@ class Device:
 
     def update_cast_time(self) -> bytes | None:
         """Return the state to persist if the wall clock has stepped during the cast."""
-        cast_at_s, duration_s = self._state.cast_at_s, self.get_cast_duration_s()
-        if cast_at_s is None or not self.is_casting or duration_s >= CAST_TIMEOUT_S:
-            return None
-        if abs(self.wall_clock() - duration_s - cast_at_s) < MIN_CLOCK_STEP_S:
-            return None
-        self._state.cast_at_s = self.wall_clock() - duration_s
-        return encode(self._state)
+        return encode(self._state) if self.is_casting and self._clock.correct_cast_time() else None
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
         manifest, state = self._manifest, self._state
         closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
         if closes_at_s < self._closes_at_s and not self.is_casting:
             # A recovery can drop an extension, but a server can also omit it.
-            if self._count_agreement(closes_at_s) < self._get_required_refusal_count():
+            if not self._claims.confirm_denial(closes_at_s, self.gateway_name):
                 return Step(retry_after_s=0.0)
-            del self._agreeing_servers[closes_at_s]
+            self._claims.discard_claim(closes_at_s)
             self._closes_at_s = closes_at_s
         self._closes_at_s = max(self._closes_at_s, closes_at_s)
         self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
@@ -449,10 +412,10 @@ class Device:
                 deposit_entry is None or is_final_close(welcome.grace_entry)
             ):
                 return self._refuse_closed(welcome.grace_entry, welcome.period)
-            if period is Period.GRACE and self._has_begun_late(welcome):
+            if period is Period.GRACE and self._clock.has_begun_late(welcome, self._closes_at_s):
                 return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
         if self.is_casting and state.receipt is not None:
-            is_agreed = self._count_agreement(None) >= self._get_required_refusal_count()
+            is_agreed = self._claims.confirm_denial(None, self.gateway_name)
             return self.give_up() if is_agreed else Step(retry_after_s=0.0)
         previous_state = copy(state)
         if state.attempt is None and welcome.period is Period.BEFORE_OPENING:
@@ -471,13 +434,6 @@ class Device:
             next_frame_s=welcome.next_frame_ms / 1000,
         )
 
-    def _has_begun_late(self, welcome: frames.Welcome) -> bool:
-        """Compare durations, which an offset of the device's clock does not change."""
-        began_at_s = self._get_begin_time_s()
-        lateness_s = -welcome.time_until_close_ms / 1000 - (self.wall_clock() - began_at_s)
-        tolerance_s = CLOCK_TOLERANCE_S if began_at_s < self._closes_at_s else 0.0
-        return not self._state.began_in_time and lateness_s > tolerance_s
-
     def _start_attempt(self) -> None:
         """Create the next join, or as much of it as the election key and the choice allow."""
         state, manifest, election_key = self._state, self._manifest, self._election_key
@@ -492,29 +448,17 @@ class Device:
         state.attempt = self._create_attempt(election_key, slots)
 
     def _create_attempt(self, election_key: Point, slots: bytes) -> Attempt:
-        """Return a new join of `slots`. A current seat counts as an exposure."""
-        state, manifest = self._state, self._manifest
-        signing_key, exchange_key, prepared = self._prepared_join or self._prepare_join(
-            election_key
-        )
+        state = self._state
+        prepared = self._prepared_join or self._prepare_join(election_key)
         self._prepared_join = None
-        ballot, remainder = prepared.seal_slots(slots)
-        header = frames.JoinHeader(
-            voter_index=state.voter_index,
-            attempt=state.attempt_count,
-            signing_key=signing_key.public_key,
-            exchange_key=exchange_key.public_key,
-            exposure_count=state.exposure_count + (state.attempt is not None),
-            ballot_digest=compute_ballot_digest(ballot),
-            signature=b"",
+        attempt = create_attempt(
+            self._manifest, self._voter_key, self._cipher, state, prepared, slots
         )
-        join = frames.Join(sign_header(manifest, header, self._voter_key), ballot)
-        secrets = self._cipher.encrypt(exchange_key.seed + encode_scalars(remainder))
         state.attempt_count += 1
-        digest = compute_commitment_digest(ballot)
+        digest = compute_commitment_digest(attempt.join.ballot)
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
-        return Attempt(join, signing_key.seed, secrets)
+        return attempt
 
     def _prepare_join(self, election_key: Point) -> PreparedJoin:
         voter_index = self._state.voter_index
@@ -532,7 +476,7 @@ class Device:
                 attempt = self._create_attempt(election_key, slots)
             self._depositor.store_deposit(election_key, attempt, is_exclusive_requested)
             self._deposited_at_s = self.wall_clock()
-            self._agreeing_servers.clear()  # An earlier refusal says nothing about this deposit.
+            self._claims.clear()  # An earlier refusal says nothing about this deposit.
         return Step(encode(state), (encode(state.deposit),))
 
     def _handle_deposit_entry(self, entry: ProvenEntry) -> Step:
@@ -551,8 +495,10 @@ class Device:
         proven = verify_deposit_proof(self._manifest, entry, self._state.voter_index)
         if depositor.proof is not None and depositor.proof.digest == proven.digest:
             return True
-        is_new = depositor.is_own_deposit(proven.digest) and self._is_recent(self._deposited_at_s)
-        if not is_new and self._count_agreement(proven.digest) <= self._manifest.fault_limit:
+        is_new = depositor.is_own_deposit(proven.digest) and self._clock.is_recent(
+            self._deposited_at_s
+        )
+        if not is_new and not self._claims.confirm_proof(proven.digest, self.gateway_name):
             return False
         depositor.accept_proof(proven, self.get_cast_duration_s())
         return True
@@ -564,70 +510,40 @@ class Device:
             if attempt.seat.cluster != derive_cluster(self._manifest, roster.nonce, headers):
                 raise VerificationError("the server sent a second roster for one join")
             return Step(frames=(encode(attempt.seat.deal),))
-        if attempt.join.header not in headers:
-            raise VerificationError("the roster does not contain this device's join")
-        position = headers.index(attempt.join.header) + 1
-        cluster = verify_members(self._manifest, roster, position)
-        secrets = self._cipher.decrypt(attempt.encrypted_secrets)
-        exchange_key = ExchangeKey(secrets[:EXCHANGE_KEY_SIZE])
-        pair_secrets = derive_pair_secrets(exchange_key, headers, position, self._rng)
-        pair_keys = derive_pair_keys(pair_secrets, cluster.cluster_id, position)
-        exchange = self._create_exchange(cluster, position, pair_keys)
-        remainder = decode_scalars(secrets[EXCHANGE_KEY_SIZE:], exchange.key.opening_size)
-        commitments, shares = self._split_ballot(exchange, remainder)
-        ciphertexts = exchange.encrypt_shares(shares, pair_secrets)
-        shares_digest = compute_shares_digest(ciphertexts)
-        digest = compute_deal_digest(
-            cluster.cluster_id, position, compute_coefficients_digest(commitments, shares_digest)
+        election_key = self._get_election_key()
+        seat = create_seat(
+            self._manifest,
+            election_key,
+            attempt,
+            self._cipher,
+            roster,
+            self._split_ballot,
+            self._rng,
         )
-        signature = SigningKey(attempt.signing_seed).sign(digest)
-        deal = frames.Deal(cluster.cluster_id, commitments, ciphertexts, signature)
-        attempt.seat, attempt.encrypted_secrets = Seat(cluster, position, pair_keys, deal), b""
+        attempt.seat, attempt.encrypted_secrets = seat, b""
         self._dealt_at_s = self.wall_clock()
-        self._agreeing_servers.clear()  # An earlier refusal says nothing about this seat.
-        return Step(encode(self._state), (encode(deal),))
+        self._claims.clear()  # An earlier refusal says nothing about this seat.
+        return Step(encode(self._state), (encode(seat.deal),))
 
     def _split_ballot(
         self, exchange: ShareExchange, remainder: Opening
     ) -> tuple[bytes, list[Opening]]:
-        """Return the commitments and the shares. After a restart, the coefficients are new."""
-        manifest, cluster = self._manifest, exchange.cluster
         polynomial, self._prepared_polynomial = self._prepared_polynomial, None
-        polynomial = polynomial or PreparedPolynomial(
-            exchange.key, cluster.size, cluster.threshold, self._rng
-        )
         ballot = self._get_attempt().join.ballot
-        commitment = decode_remainder_commitment(manifest.layout.constraints, ballot)
-        commitments, shares = polynomial.split_remainder(
-            remainder, commitment, cluster.size, cluster.threshold
-        )
-        return encode_points(commitments), shares
-
-    def _create_exchange(
-        self, cluster: Cluster, position: int, pair_keys: tuple[PairKeys, ...]
-    ) -> ShareExchange:
-        key = get_ballot_key(self._manifest, self._get_election_key())
-        return ShareExchange(self._manifest, key, cluster, position, pair_keys)
+        return split_ballot(exchange, ballot, remainder, polynomial, self._rng)
 
     def _handle_request(self, request: frames.ClusterRequest) -> Step:
         attempt = self._get_attempt()
         seat = attempt.seat
         if seat is None or request.cluster_id != seat.cluster.cluster_id:
             raise VerificationError("the frame is for a cluster that this device has not dealt in")
-        exchange = self._create_exchange(seat.cluster, seat.position, seat.pair_keys)
-        member = Member(self._manifest, seat, exchange, SigningKey(attempt.signing_seed))
-        reply: frames.ClusterReply | None
-        match request:
-            case frames.Proposal():
-                reply = member.confirm_set(request)
-            case frames.Certificate():
-                reply = member.release_sum(request)
-            case frames.Poll():
-                reply = member.describe_progress()
-            case frames.DissolveRequest():
-                reply = member.dissolve_cluster()
-            case frames.Excluded():
-                return self._handle_exclusion(seat, request)
+        if isinstance(request, frames.Excluded):
+            return self._handle_exclusion(seat, request)
+        manifest = self._manifest
+        key = get_ballot_key(manifest, self._get_election_key())
+        exchange = ShareExchange(manifest, key, seat.cluster, seat.position, seat.pair_keys)
+        member = Member(manifest, seat, exchange, SigningKey(attempt.signing_seed))
+        reply = member.answer_request(request)
         return Step(encode(self._state), () if reply is None else (encode(reply),))
 
     def _handle_exclusion(self, seat: Seat, frame: frames.Excluded) -> Step:
@@ -648,14 +564,7 @@ class Device:
         if frame.reason is RefusalReason.CANCELLED:
             verify_cancellation(self._manifest, frame.entry)
             return self._refuse(frame.reason, Period.CLOSED)
-        attempt = self._state.attempt
-        is_seated = attempt is not None and attempt.seat is not None
-        if (is_seated or self.has_sent_deposit) and frame.reason not in _REFUSALS_AFTER_DEAL:
-            action = "deal" if is_seated else "deposit"
-            raise VerificationError(f"unproven refusal after the {action}: {frame.reason.value}")
-        is_closed = verify_period(self._manifest, frame.entry, self._closes_at_s) is Period.CLOSED
-        if frame.reason is RefusalReason.CLOSED and not is_closed:
-            raise VerificationError("unproven refusal: no ledger entry ends the grace")
+        verify_refusal(self._manifest, self._state, frame, self._closes_at_s)
         if frame.reason is RefusalReason.CLOSED and self.has_sent_deposit:
             return self._refuse_closed(frame.entry)
         return self._refuse_if_confirmed(frame.reason)
@@ -672,18 +581,9 @@ class Device:
 
     def _confirm_refusal(self, reason: RefusalReason) -> bool:
         """Count one server's refusal, and return whether an honest server is among those."""
-        manifest = self._manifest
-        required_count = self._get_required_refusal_count()
-        if reason in _MISMATCH_REFUSALS:
-            # The cast can succeed while a quorum runs this election.
-            blocking_count = manifest.server_count - manifest.quorum + 1
-            required_count = max(required_count, min(blocking_count, MAX_MISMATCH_COUNT))
-        return self._count_agreement(reason) >= required_count or (
-            reason is RefusalReason.NOT_OPEN and self.wall_clock() < manifest.opens_at_s
+        return self._claims.confirm_denial(reason, self.gateway_name) or (
+            reason is RefusalReason.NOT_OPEN and self.wall_clock() < self._manifest.opens_at_s
         )
-
-    def _get_required_refusal_count(self) -> int:
-        return min(max(2, self._manifest.fault_limit + 1), self._manifest.server_count)
 
     def _confirm_receipt(self, details: ReceiptDetails) -> bool:
         """Count one server's receipt, and return whether the ledger has recently held its entry.
@@ -692,22 +592,17 @@ class Device:
         """
         attempt = self._state.attempt
         seat = None if attempt is None else attempt.seat
-        is_recent = self._is_recent(self._dealt_at_s)
+        is_recent = self._clock.is_recent(self._dealt_at_s)
         if seat is not None and seat.cluster.cluster_id == details.cluster_id and is_recent:
             return True
-        return self._count_agreement(details) > self._manifest.fault_limit
-
-    def _count_agreement(self, claim: _Claim) -> int:
-        """Record the gateway's `claim`, and return how many servers made it."""
-        self._agreeing_servers[claim].add(self.gateway_name)
-        return len(self._agreeing_servers[claim])
+        return self._claims.confirm_proof(details, self.gateway_name)
 
     def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:
         self.status = BallotStatus(period, self._closes_at_s, refusal=reason)
         if reason is RefusalReason.NOT_OPEN:
             self._state.began_at_s = None
         elif reason is RefusalReason.TOO_LATE:  # A slow clock must not admit the next cast.
-            self._state.began_at_s = max(self._get_begin_time_s(), self._closes_at_s)
+            self._state.began_at_s = max(self._clock.get_begin_time_s(), self._closes_at_s)
         if self.is_casting:
             return self._finish_cast(reason.value)
         return Step(result=build_result(reason.value))

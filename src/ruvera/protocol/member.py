@@ -12,9 +12,12 @@ from ruvera.protocol.device_state import Seat
 from ruvera.protocol.digests import compute_set_digest
 from ruvera.protocol.frames import (
     Certificate,
+    ClusterReply,
     Complaint,
     Confirm,
     Dissolve,
+    DissolveRequest,
+    Poll,
     Progress,
     Proposal,
     Release,
@@ -30,6 +33,20 @@ class Member(Struct, frozen=True):
     seat: Seat
     exchange: ShareExchange
     signing_key: SigningKey
+
+    def answer_request(
+        self, request: Proposal | Certificate | Poll | DissolveRequest
+    ) -> ClusterReply | None:
+        """Return the reply to `request`, if it has one."""
+        match request:
+            case Proposal():
+                return self.confirm_set(request)
+            case Certificate():
+                return self.release_sum(request)
+            case Poll():
+                return self.describe_progress()
+            case DissolveRequest():
+                return self.dissolve_cluster()
 
     def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Dissolve:
         """Check `proposal` and sign its set. A member signs one set for a cluster, ever."""

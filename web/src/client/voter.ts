@@ -6,8 +6,8 @@ import type { Server } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "../protocol/context.ts";
+import { CAST_TIMEOUT_MS } from "../protocol/cast-clock.ts";
 import {
-  CAST_TIMEOUT_MS,
   type CastResult,
   type Confirmation,
   Device,

@@ -18,6 +18,7 @@ import {
   verifyVoterReceipt,
 } from "../election/receipt.ts";
 import { VerificationError } from "../errors.ts";
+import { CAST_TIMEOUT_MS, CastClock, isRecent } from "./cast-clock.ts";
 import { ElectionContext } from "./context.ts";
 import { declineRoster } from "./decline.ts";
 import { PreparedDeposit } from "./deposit.ts";
@@ -66,6 +67,7 @@ import {
 } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
 import { deriveCluster } from "./roster.ts";
+import { ServerClaims, verifyRefusal } from "./server-claims.ts";
 import {
   type BallotStatus,
   isFinalClose,
@@ -74,24 +76,8 @@ import {
   verifyWelcome,
 } from "./welcome.ts";
 
-export const CAST_TIMEOUT_MS = 285_000;
-// A recovery may drop a receipt or a deposit, and takes longer than this.
-export const RECENT_RECEIPT_MS = 15_000;
-// A voter who began in time by the device's clock may be this late by a gateway's.
-const CLOCK_TOLERANCE_MS = 5000;
-const MIN_CLOCK_STEP_MS = 1000;
-// A cast has time for this many connections.
-const MAX_MISMATCH_COUNT = 16;
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
-// From an honest server, each of these shows that no cluster or set can still count the ballot.
-const REFUSALS_AFTER_DEAL: readonly RefusalReason[] = ["wrong_code", "postal", "closed"];
-// An honest server that still runs another election or release sends these.
-export const MISMATCH_REFUSALS: readonly (RefusalReason | null)[] = [
-  "wrong_election",
-  "unsupported_version",
-  "malformed_frame",
-];
 
 export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
 export type FailureReason = RefusalReason | "no_receipt" | "deposited";
@@ -144,9 +130,10 @@ export class Device {
   isCountFinal = false;
   /** The voter's deposit, if it was proven since `open` or `cast`, and not withdrawn. */
   depositProof: DepositProof | null = null;
-  readonly #agreeingServers = new Map<string, Set<string>>();
+  readonly #claims: ServerClaims;
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #state: DeviceState;
+  #clock: CastClock;
   #closesAtS: number;
   #slotValues: number[] | null = null;
   #preparedJoin: PreparedJoin | null = null;
@@ -155,7 +142,6 @@ export class Device {
   #responseTimeMs = 0;
   #dealtAtMs = -Infinity;
   #depositedAtMs = -Infinity;
-  #castStartedMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
@@ -165,6 +151,8 @@ export class Device {
     private election: ElectionContext | null = null,
   ) {
     this.#state = createDeviceState(manifest.digest, credential.voterIndex);
+    this.#clock = new CastClock(this.#state);
+    this.#claims = new ServerClaims(manifest);
     this.#closesAtS = manifest.closesAtS;
     if (election) this.#pendingGenerators.push(election.electionKey);
   }
@@ -205,20 +193,14 @@ export class Device {
     return this.#state.receipt;
   }
 
-  /**
-   * Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS.
-   *
-   * A running cast follows the monotonic clock, so that gateways and the driver share one deadline.
-   */
+  /** Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS. */
   getCastDurationMs(): number {
-    if (!this.isCasting) return 0;
-    if (this.isCountFinal) return CAST_TIMEOUT_MS;
-    return Math.min(Math.round(performance.now() - this.#castStartedMs), CAST_TIMEOUT_MS);
+    return this.isCasting && this.isCountFinal ? CAST_TIMEOUT_MS : this.#clock.getCastDurationMs();
   }
 
   /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */
   hasBegunInTime(): boolean {
-    return this.#getBeginTimeS() < this.#closesAtS || this.#state.began_in_time;
+    return this.#clock.hasBegunInTime(this.#closesAtS);
   }
 
   /** Replaces the state, which another tab may have changed, and records when the voter began. */
@@ -239,8 +221,7 @@ export class Device {
       state.receipt = null;
       state.exposure_count += 1;
     }
-    const castAgeMs = Math.max(Date.now() - 1000 * (state.cast_at_s ?? Infinity), 0);
-    this.#castStartedMs = performance.now() - castAgeMs;
+    this.#clock = new CastClock(state);
     this.#state = state;
     this.#slotValues = null;
     return { state: encodeDeviceState(state) };
@@ -255,7 +236,7 @@ export class Device {
   open(): void {
     this.status = this.depositProof = null;
     this.isActive = false;
-    this.#agreeingServers.clear();
+    this.#claims.clear();
   }
 
   /** Does one short part of the work that needs no choice. Returns false if none is left. */
@@ -284,9 +265,8 @@ export class Device {
     if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
     this.#slotValues = slotValues;
     this.isActive = true;
-    this.#agreeingServers.clear(); // An earlier refusal may no longer hold.
-    this.#castStartedMs = confirmation?.timeMs ?? performance.now();
-    state.cast_at_s = (Date.now() - (performance.now() - this.#castStartedMs)) / 1000;
+    this.#claims.clear(); // An earlier refusal may no longer hold.
+    this.#clock.startCast(confirmation?.timeMs ?? performance.now());
     // Only a Welcome can show whether a voter who began after the closing time is too late.
     if (this.hasBegunInTime()) await this.#startAttempt();
     return { state: encodeDeviceState(state) };
@@ -347,7 +327,7 @@ export class Device {
     const frame = decodeServerFrame(data);
     if (this.depositProof && isDepositDenial(frame, this.#isProofDue)) {
       // One server suffices, since the member only stays until f + 1 prove it again.
-      this.#agreeingServers.delete(bytesToHex(this.depositProof.digest));
+      this.#claims.discardClaim(bytesToHex(this.depositProof.digest));
       this.depositProof = null;
       this.#depositedAtMs = -Infinity;
     }
@@ -446,10 +426,6 @@ export class Device {
     return this.#finishCast(this.depositProof ? "deposited" : "no_receipt");
   }
 
-  #getBeginTimeS(): number {
-    return (this.#state.began_at_s ??= Date.now() / 1000);
-  }
-
   /** Returns whether the gateway may be withholding the Welcome that opens the ballot. */
   #isOpeningOverdue(): boolean {
     const isRefused = this.status?.refusal === "not_open";
@@ -466,12 +442,8 @@ export class Device {
 
   /** Returns the state to persist if the wall clock has stepped during the cast. */
   updateCastTime(): Step {
-    const state = this.#state;
-    if (state.cast_at_s === null || !this.isActive || this.hasCastExpired) return {};
-    const castAtMs = Date.now() - this.getCastDurationMs();
-    if (Math.abs(castAtMs - 1000 * state.cast_at_s) < MIN_CLOCK_STEP_MS) return {};
-    state.cast_at_s = castAtMs / 1000;
-    return { state: encodeDeviceState(state) };
+    const hasStepped = this.isActive && !this.hasCastExpired && this.#clock.correctCastTime();
+    return hasStepped ? { state: encodeDeviceState(this.#state) } : {};
   }
 
   async #handleWelcome(welcome: Welcome): Promise<Step> {
@@ -480,9 +452,8 @@ export class Device {
     const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
     if (closesAtS < this.#closesAtS && !this.isActive) {
       // A recovery can drop an extension, but a server can also omit it.
-      const requiredCount = Math.min(Math.max(2, manifest.faultLimit + 1), manifest.servers.length);
-      if (this.#countAgreement(String(closesAtS)) < requiredCount) return { retryAfterMs: 0 };
-      this.#agreeingServers.delete(String(closesAtS));
+      if (!this.#claims.confirmDenial(closesAtS, this.gatewayName)) return { retryAfterMs: 0 };
+      this.#claims.discardClaim(closesAtS);
       this.#closesAtS = closesAtS;
     }
     this.#closesAtS = Math.max(this.#closesAtS, closesAtS);
@@ -509,7 +480,7 @@ export class Device {
       if (provenPeriod === "closed" && (!depositEntry || isFinalClose(welcome.graceEntry))) {
         return this.#refuseClosed(welcome.graceEntry, period);
       }
-      if (provenPeriod === "grace" && this.#hasBegunLate(welcome)) {
+      if (provenPeriod === "grace" && this.#clock.hasBegunLate(welcome, this.#closesAtS)) {
         return this.#refuseIfConfirmed("too_late", period);
       }
     }
@@ -525,14 +496,6 @@ export class Device {
     if (!this.isActive || this.#state.attempt) return { nextFrameMs };
     await this.#startAttempt();
     return { state: encodeDeviceState(this.#state), nextFrameMs };
-  }
-
-  /** Compares durations, which an offset of the device's clock does not change. */
-  #hasBegunLate({ timeUntilCloseMs }: Welcome): boolean {
-    const beganAtS = this.#getBeginTimeS();
-    const latenessMs = -timeUntilCloseMs - (Date.now() - 1000 * beganAtS);
-    const toleranceMs = beganAtS < this.#closesAtS ? CLOCK_TOLERANCE_MS : 0;
-    return !this.#state.began_in_time && latenessMs > toleranceMs;
   }
 
   /** Creates a join if there is none, and the election key and the choice are known. */
@@ -574,7 +537,7 @@ export class Device {
       state.deposit_count += 1;
       state.is_exclusive ||= isExclusive;
       this.#depositedAtMs = Date.now();
-      this.#agreeingServers.clear(); // An earlier refusal says nothing about this deposit.
+      this.#claims.clear(); // An earlier refusal says nothing about this deposit.
     }
     return { state: encodeDeviceState(state), frame: state.deposit };
   }
@@ -601,7 +564,7 @@ export class Device {
     const proven = await verifyDepositProof(manifest, entry, this.credential.voterIndex);
     if (depositProof && equalBytes(depositProof.digest, proven.digest)) return depositProof;
     const isNew = isOwnDeposit(this.#state, proven.digest) && isRecent(this.#depositedAtMs);
-    if (!isNew && this.#countAgreement(bytesToHex(proven.digest)) <= manifest.faultLimit)
+    if (!isNew && !this.#claims.confirmProof(bytesToHex(proven.digest), this.gatewayName))
       return null;
     return (this.depositProof = createDepositProof(this.#state, proven));
   }
@@ -618,7 +581,7 @@ export class Device {
     attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
     attempt.encryptedSecrets = EMPTY_BYTES;
     this.#dealtAtMs = Date.now();
-    this.#agreeingServers.clear(); // An earlier refusal says nothing about this seat.
+    this.#claims.clear(); // An earlier refusal says nothing about this seat.
     return { state: encodeDeviceState(this.#state), frame: attempt.seat.deal };
   }
 
@@ -633,7 +596,7 @@ export class Device {
     }
     if (request.tag === "excluded") return this.#handleExclusion(seat, request);
     const member = new Member(election, seat, await importKeyPair("Ed25519", signingSeed));
-    const frame = await answerRequest(member, request);
+    const frame = await member.answerRequest(request);
     return { state: encodeDeviceState(this.#state), frame };
   }
 
@@ -652,22 +615,14 @@ export class Device {
     return { state: encodeDeviceState(state), frame: await this.buildHello(this.#responseTimeMs) };
   }
 
-  async #handleRefusal({ reason, entry }: Refused): Promise<Step> {
+  async #handleRefusal(frame: Refused): Promise<Step> {
+    const { reason, entry } = frame;
     if (reason === "cancelled") {
       await verifyCancellation(this.manifest, entry);
       return this.#refuse(reason, "closed");
     }
-    const seat = this.#state.attempt?.seat;
+    await verifyRefusal(this.manifest, this.#state, frame, this.#closesAtS);
     const hasSentDeposit = this.#state.deposit_count > 0;
-    if ((seat || hasSentDeposit) && !REFUSALS_AFTER_DEAL.includes(reason)) {
-      throw new VerificationError(
-        `unproven refusal after the ${seat ? "deal" : "deposit"}: ${reason}`,
-      );
-    }
-    const isClosed = (await verifyPeriod(this.manifest, entry, this.#closesAtS)) === "closed";
-    if (reason === "closed" && !isClosed) {
-      throw new VerificationError("unproven refusal: no ledger entry ends the grace");
-    }
     if (reason === "closed" && hasSentDeposit) return this.#refuseClosed(entry, null);
     return this.#refuseIfConfirmed(reason, null);
   }
@@ -684,12 +639,8 @@ export class Device {
 
   /** Counts one server's refusal, and returns whether an honest server is among those. */
   #confirmRefusal(reason: RefusalReason): boolean {
-    const { faultLimit, quorum, servers } = this.manifest;
-    // The cast can succeed while a quorum runs this election.
-    const blockingCount = MISMATCH_REFUSALS.includes(reason) ? servers.length - quorum + 1 : 0;
-    const requiredCount = Math.max(2, faultLimit + 1, Math.min(blockingCount, MAX_MISMATCH_COUNT));
     return (
-      this.#countAgreement(reason) >= Math.min(requiredCount, servers.length) ||
+      this.#claims.confirmDenial(reason, this.gatewayName) ||
       (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)
     );
   }
@@ -704,14 +655,7 @@ export class Device {
     if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent(this.#dealtAtMs))
       return true;
     const claim = `${ledgerIndex}/${bytesToHex(clusterId)}`;
-    return this.#countAgreement(claim) > this.manifest.faultLimit;
-  }
-
-  /** Records that the gateway has made `claim`, and returns how many servers have. */
-  #countAgreement(claim: string): number {
-    const names = new Set(this.#agreeingServers.get(claim)).add(this.gatewayName);
-    this.#agreeingServers.set(claim, names);
-    return names.size;
+    return this.#claims.confirmProof(claim, this.gatewayName);
   }
 
   #refuse(refusal: RefusalReason, period: Period | null): Step {
@@ -719,7 +663,7 @@ export class Device {
     if (refusal === "not_open") this.#state.began_at_s = null;
     // A slow clock must not admit the next cast.
     if (refusal === "too_late") {
-      this.#state.began_at_s = Math.max(this.#getBeginTimeS(), this.#closesAtS);
+      this.#state.began_at_s = Math.max(this.#clock.getBeginTimeS(), this.#closesAtS);
     }
     return this.isActive ? this.#finishCast(refusal) : { isFinalStatus: true };
   }
@@ -754,26 +698,5 @@ export class Device {
       this.#state.attempt = null;
     }
     return { state: encodeDeviceState(this.#state), result: { reason } };
-  }
-}
-
-function isRecent(timeMs: number): boolean {
-  const ageMs = Math.round(Date.now() - timeMs);
-  return ageMs >= 0 && ageMs < RECENT_RECEIPT_MS;
-}
-
-function answerRequest(
-  member: Member,
-  request: Exclude<ClusterRequest, Excluded>,
-): Promise<DeviceFrame | null> {
-  switch (request.tag) {
-    case "proposal":
-      return member.confirmSet(request);
-    case "certificate":
-      return member.releaseSum(request);
-    case "poll":
-      return member.describeProgress();
-    case "dissolve_request":
-      return member.dissolveCluster();
   }
 }

@@ -19,7 +19,14 @@ import {
   computeSetDigest,
   computeSharesDigest,
 } from "./digests.ts";
-import type { Certificate, DeviceFrame, Proposal, Roster } from "./frames.ts";
+import type {
+  Certificate,
+  ClusterRequest,
+  DeviceFrame,
+  Excluded,
+  Proposal,
+  Roster,
+} from "./frames.ts";
 import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
 import {
@@ -89,6 +96,20 @@ export class Member {
   ) {
     this.#exchange = new ShareExchange(election, seat);
     this.#clusterId = seat.cluster.clusterId;
+  }
+
+  /** Returns the reply to `request`, if it has one. */
+  answerRequest(request: Exclude<ClusterRequest, Excluded>): Promise<DeviceFrame | null> {
+    switch (request.tag) {
+      case "proposal":
+        return this.confirmSet(request);
+      case "certificate":
+        return this.releaseSum(request);
+      case "poll":
+        return this.describeProgress();
+      case "dissolve_request":
+        return this.dissolveCluster();
+    }
   }
 
   /** Checks `proposal` and signs its set. A member signs one set for a cluster, ever. */

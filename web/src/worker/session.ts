@@ -11,7 +11,7 @@ import { extractCode, parseCode } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
 import { decodeReceipt } from "../election/receipt.ts";
-import { MISMATCH_REFUSALS } from "../protocol/device.ts";
+import { MISMATCH_REFUSALS } from "../protocol/server-claims.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import { checkCount, checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";

@@ -11,7 +11,8 @@ import type { Credential } from "../election/credentials.ts";
 import type { Answers } from "../election/question.ts";
 import type { Receipt } from "../election/receipt.ts";
 import { decodeDeviceState } from "../protocol/device-state.ts";
-import { CAST_TIMEOUT_MS, type CastResult } from "../protocol/device.ts";
+import { CAST_TIMEOUT_MS } from "../protocol/cast-clock.ts";
+import type { CastResult } from "../protocol/device.ts";
 import { describeResult, type SessionView } from "./views.ts";
 
 // A running tab has its outcome by then. With the last look-up, this stays under 5 minutes.

@@ -12,7 +12,8 @@ import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
 import { minimizeDeviceState } from "../../src/protocol/device-state.ts";
-import { CAST_TIMEOUT_MS, Device, RECENT_RECEIPT_MS } from "../../src/protocol/device.ts";
+import { CAST_TIMEOUT_MS, RECENT_RECEIPT_MS } from "../../src/protocol/cast-clock.ts";
+import { Device } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
 
 const WELCOME = getDeviceVector("welcome").frame;

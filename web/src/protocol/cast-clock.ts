@@ -1,0 +1,71 @@
+/** A device's view of time: a port of `ruvera.protocol.cast_clock`. */
+
+import type { DeviceState } from "./device-state.ts";
+import type { Welcome } from "./frames.ts";
+
+export const CAST_TIMEOUT_MS = 285_000;
+// A recovery may drop a receipt or a deposit, and takes longer than this.
+export const RECENT_RECEIPT_MS = 15_000;
+// A voter who began in time by the device's clock may be this late by a gateway's.
+const CLOCK_TOLERANCE_MS = 5000;
+const MIN_CLOCK_STEP_MS = 1000;
+
+/** Updates the times in `state`, which the caller persists. */
+export class CastClock {
+  #castStartedMs: number;
+
+  constructor(private readonly state: DeviceState) {
+    const castAgeMs = Math.max(Date.now() - 1000 * (state.cast_at_s ?? Infinity), 0);
+    this.#castStartedMs = performance.now() - castAgeMs;
+  }
+
+  /** Starts the deadline at `timeMs`, on the clock of `performance.now`. */
+  startCast(timeMs: number): void {
+    this.#castStartedMs = timeMs;
+    this.state.cast_at_s = (Date.now() - (performance.now() - timeMs)) / 1000;
+  }
+
+  /**
+   * Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS.
+   *
+   * A running cast follows the monotonic clock, so that gateways and the driver share one deadline.
+   */
+  getCastDurationMs(): number {
+    if (this.state.cast_at_s === null) return 0;
+    return Math.min(Math.round(performance.now() - this.#castStartedMs), CAST_TIMEOUT_MS);
+  }
+
+  /** Moves `cast_at_s` if the wall clock has stepped during the cast. Returns whether it has. */
+  correctCastTime(): boolean {
+    const { state } = this;
+    if (state.cast_at_s === null) return false;
+    const castAtMs = Date.now() - this.getCastDurationMs();
+    if (Math.abs(castAtMs - 1000 * state.cast_at_s) < MIN_CLOCK_STEP_MS) return false;
+    state.cast_at_s = castAtMs / 1000;
+    return true;
+  }
+
+  /** Returns when the voter first opened the ballot. If that is unknown, it is now. */
+  getBeginTimeS(): number {
+    return (this.state.began_at_s ??= Date.now() / 1000);
+  }
+
+  /** Returns whether the voter began before `closesAtS`, by a Welcome or by this clock. */
+  hasBegunInTime(closesAtS: number): boolean {
+    return this.getBeginTimeS() < closesAtS || this.state.began_in_time;
+  }
+
+  /** Compares durations, which an offset of the device's clock does not change. */
+  hasBegunLate({ timeUntilCloseMs }: Welcome, closesAtS: number): boolean {
+    const beganAtS = this.getBeginTimeS();
+    const latenessMs = -timeUntilCloseMs - (Date.now() - 1000 * beganAtS);
+    const toleranceMs = beganAtS < closesAtS ? CLOCK_TOLERANCE_MS : 0;
+    return !this.state.began_in_time && latenessMs > toleranceMs;
+  }
+}
+
+/** Returns whether no recovery can have completed since the Unix time `timeMs`. */
+export function isRecent(timeMs: number): boolean {
+  const ageMs = Math.round(Date.now() - timeMs);
+  return ageMs >= 0 && ageMs < RECENT_RECEIPT_MS;
+}
