@@ -8,8 +8,7 @@ import pytest
 from ruvera.admin.key_erasure import erase_file, find_secret_key_files
 from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
-from tests.audit.test_tampering import edit_lines
-from tests.audit.test_verify import run_command
+from tests.audit.support import edit_lines, run_command
 from tests.support.elections import create_test_election
 
 # It has the same seed, and therefore the same server keys, as the election of `record_path`.

@@ -2,7 +2,6 @@
 
 import json
 from base64 import b64decode, b64encode
-from contextlib import contextmanager
 from random import Random
 
 import pytest
@@ -21,16 +20,9 @@ from ruvera.protocol.evidence import (
     encode_evidence,
 )
 from ruvera.serialization import encode
-from tests.audit.test_verify import run_command
+from tests.audit.support import edit_lines, run_command
 
 SUBTOTAL_INDEXES = (14, 16, 18)
-
-
-@contextmanager
-def edit_lines(path):
-    lines = [json.loads(line) for line in path.read_text().splitlines()]
-    yield lines
-    path.write_text("".join(json.dumps(line) + "\n" for line in lines))
 
 
 def recompute_redundant_fields(lines):

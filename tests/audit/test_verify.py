@@ -12,13 +12,10 @@ from ruvera.election.identity import SECRET_KEYS_FILE, save_identity
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
 from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
 from ruvera.errors import VerificationError
+from tests.audit.support import run_command
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, build_complete_ledger, create_subtotal
 from tests.support.records import RecordWriter, commit_subtotal, create_evidence
-
-
-def run_command(*arguments, stdin=None):
-    return CliRunner().invoke(main, list(map(str, arguments)), stdin, catch_exceptions=False)
 
 
 def test_valid_record_reports_counts_and_progress(record_path):

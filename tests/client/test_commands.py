@@ -16,12 +16,10 @@ from unittest.mock import Mock
 
 import click
 import pytest
-from click.testing import CliRunner
 from msgspec.structs import replace
 
 from ruvera.api.responses import Condition
 from ruvera.cli.client_support import print_line
-from ruvera.cli.main import main
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import FileStateStore, MemoryStateStore, open_file_store
 from ruvera.client.voter import VoterClient
@@ -31,6 +29,7 @@ from ruvera.election.roll import Roll
 from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Counted, DepositRequest
 from ruvera.simulator.local_cluster import LocalCluster
+from tests.client.commands import run_command
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
@@ -42,12 +41,6 @@ from tests.support.deposit_ballots import DepositGateways
 from tests.support.elections import HOST
 
 UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
-
-
-def run_command(directory, name, *arguments, stdin=None):
-    environment = {"XDG_CONFIG_HOME": str(directory / "config"), "RUVERA_CODE": None}
-    arguments = [name, "--election", str(directory), *map(str, arguments)]
-    return CliRunner(env=environment).invoke(main, arguments, stdin, catch_exceptions=False)
 
 
 @pytest.fixture
@@ -361,7 +354,7 @@ from ruvera.cli import main, receipt
 from ruvera.client.voter import VoterClient
 from ruvera.election.receipt import load_receipt
 from ruvera.protocol.frames import Counted
-from tests.client.test_failover import MockConnection, RecentDealer
+from tests.client.mock_network import MockConnection, RecentDealer
 
 async def open_connection(_server):
     return MockConnection([Counted(load_receipt(Path("{tmp_path}/receipt.json")))], 0)

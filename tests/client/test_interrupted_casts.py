@@ -9,8 +9,8 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.election.amendments import AmendmentKind
 from ruvera.protocol import frames
 from ruvera.serialization import encode
-from tests.client.test_early_connection import MockGateway
-from tests.client.test_failover import MockConnection, MockNetwork
+from tests.client.mock_gateway import MockGateway
+from tests.client.mock_network import MockConnection, MockNetwork
 from tests.support.clusters import LocalVoter, create_open_ledger, create_welcome, grant_code
 
 

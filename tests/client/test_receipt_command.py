@@ -14,15 +14,12 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import format_code
 from ruvera.election.receipt import encode_receipt
 from ruvera.protocol.frames import Counted
-from tests.client import test_api
-from tests.client.test_commands import run_command
-from tests.client.test_failover import MockConnection
+from tests.client.commands import run_command
+from tests.client.mock_network import MockConnection
 from tests.support.clusters import LocalVoter, create_receipt, create_welcome, grant_code
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.records import RecordWriter
-
-ledger, responses = test_api.ledger, test_api.responses
 
 
 @pytest.fixture

@@ -15,7 +15,7 @@ from ruvera.protocol.device import Device
 from ruvera.protocol.upgrade import MAX_HELLO_BYTES
 from ruvera.serialization import encode
 from ruvera.simulator.link import DeviceLink
-from tests.client.test_failover import VirtualTimeSelector
+from tests.client.mock_network import VirtualTimeSelector
 from tests.server.support import Deployment
 from tests.support.elections import HOST, create_test_election
 

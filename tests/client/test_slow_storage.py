@@ -12,7 +12,7 @@ from ruvera.client.state_writer import StateWriter
 from ruvera.errors import InputError, RuveraError
 from ruvera.protocol import frames
 from ruvera.protocol.device_state import decode_device_state
-from tests.client.test_failover import MockConnection, MockNetwork
+from tests.client.mock_network import MockConnection, MockNetwork
 from tests.support.clusters import ScriptedCluster, create_open_ledger, create_welcome, start_voters
 
 

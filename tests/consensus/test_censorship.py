@@ -8,8 +8,8 @@ from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.consensus.submission_queue import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
 from ruvera.consensus.submissions import CENSORSHIP_AGE_S, COMPLAINT_AGE_S, RESEND_AGE_S
 from ruvera.election.entries import TermStarted, encode_entry
-from tests.consensus.test_false_messages import request_vote
-from tests.consensus.test_heavy_load import deliver_large_round
+from tests.consensus.support.large_rounds import deliver_large_round
+from tests.consensus.support.messages import request_vote
 from tests.support.malicious_replica import Attack
 from tests.support.replicas import start_cluster, start_cluster_with_malicious_leader
 

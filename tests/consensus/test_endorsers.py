@@ -9,7 +9,7 @@ from ruvera.consensus.endorsement import ENDORSEMENT_TIMEOUT_S
 from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
 from ruvera.crypto.signing import VerifyingKey
 from ruvera.election.checkpoint import ServerSignature, pack_signatures, unpack_signatures
-from tests.consensus.test_false_messages import build_round
+from tests.consensus.support.messages import build_round
 from tests.support.replicas import INADMISSIBLE_PREFIX, start_cluster
 
 

@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.errors import ForkError
-from ruvera.consensus.messages import Append, CommitProof
 from ruvera.consensus.safety import Prefix, build_statement
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.election.entries import TermStarted, encode_entry
-from tests.consensus.test_false_messages import build_round, build_view
-from tests.consensus.test_replica_simulation import use_small_limits
+from tests.consensus.support.faults import use_small_limits
+from tests.consensus.support.forks import list_commit_proofs, lock_one_follower
+from tests.consensus.support.messages import build_round, build_view
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import start_cluster, start_cluster_with_malicious_leader
 
@@ -60,20 +60,6 @@ def test_leader_that_contradicts_its_own_round_is_not_followed():
     assert cluster.get_replica(victim).leader_index is None
 
 
-def lock_one_follower(cluster, server):
-    """Have a quorum prepare b"locked", and show only `server` that certificate."""
-    leader = cluster.find_leader()
-
-    def withhold_certificate(_, receiver, message):
-        return receiver == server or not isinstance(message, Append) or message.payloads
-
-    cluster.world.message_filters.append(withhold_certificate)
-    cluster.get_replica(leader).submit(b"locked")
-    cluster.world.run_for(0.3)
-    cluster.crash_servers([leader])
-    cluster.world.message_filters.pop()
-
-
 @use_small_limits()
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_server_keeps_the_entries_of_its_lock_when_a_leader_replaces_them(is_restarted):
@@ -110,18 +96,6 @@ def test_new_leader_submits_its_unprepared_entries_again():
     cluster.world.run_for(0.1)
     cluster.crash_servers([leader])
     cluster.world.run_until(lambda: b"unprepared" in cluster.committed_indexes, timeout_s=3)
-
-
-def list_commit_proofs(log, checkpoint):
-    return [
-        CommitProof(
-            checkpoint,
-            index,
-            log.tree.get_leaf(index),
-            log.tree.prove_slice(index, index + 1, checkpoint.size),
-        )
-        for index in range(checkpoint.size)
-    ]
 
 
 def test_only_a_valid_and_contradicting_commit_of_a_later_term_halts_a_server():

@@ -15,22 +15,9 @@ from ruvera.consensus.messages import (
 )
 from ruvera.consensus.relay import Relay
 from ruvera.consensus.replica import CONGESTED_BATCH_ENTRY_COUNT
-from ruvera.consensus.submissions import MAX_DEFERRED_PAYLOADS, MIN_ROUND_ENTRIES_TO_DEFER
+from ruvera.consensus.submissions import MAX_DEFERRED_PAYLOADS
+from tests.consensus.support.large_rounds import deliver_large_round, submit_payloads
 from tests.support.replicas import start_cluster
-
-
-def submit_payloads(cluster, server, payload_count):
-    payloads = [cluster.create_payload() for _ in range(payload_count)]
-    for payload in payloads:
-        cluster.get_replica(server).submit(payload)
-    return payloads
-
-
-def deliver_large_round(cluster, follower):
-    """Run until `follower` has appended a round that makes it defer its submissions."""
-    payloads = submit_payloads(cluster, cluster.find_leader(), MIN_ROUND_ENTRIES_TO_DEFER)
-    server = cluster.hosts[follower].program
-    cluster.world.run_until(lambda: payloads[-1] in server.accepted, 1, 0.0001)
 
 
 def test_only_a_server_with_a_slow_disk_is_lagging_until_it_recovers():

@@ -1,7 +1,6 @@
 """Servers that consent to a recovery first fetch the most advanced reachable log."""
 
 from copy import deepcopy
-from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -21,7 +20,6 @@ from ruvera.consensus.messages import (
 )
 from ruvera.consensus.quorum import COLD_START_DELAY_S
 from ruvera.consensus.startup.lock_transfer import INITIAL_POLL_COUNT, POLL_INTERVAL_S
-from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import (
@@ -30,40 +28,25 @@ from ruvera.election.checkpoint import (
     compute_checkpoint_digest,
     hash_ledger_leaf,
 )
-from tests.consensus.test_false_messages import request_vote
-from tests.consensus.test_forks import lock_one_follower
-from tests.consensus.test_recovery import drop_commit, list_recoveries
-from tests.consensus.test_replica_simulation import use_small_limits
+from tests.consensus.support.faults import use_small_limits
+from tests.consensus.support.forks import lock_one_follower
+from tests.consensus.support.lost_disks import (
+    EMPTY,
+    HOLDER,
+    LOST,
+    RESTORED,
+    STALE,
+    STALL_TIMEOUT_S,
+    drop_messages,
+    lose_disks,
+)
+from tests.consensus.support.messages import request_vote
+from tests.consensus.support.recoveries import drop_commit, list_recoveries
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import start_cluster
 
-HOLDER, RESTORED, EMPTY, LOST = 0, [1, 2], [3, 4, 5], [6, 7]
-STALE = [*RESTORED, *EMPTY]
 MAX_TRANSFER_DELAY_S = 20
-STALL_TIMEOUT_S = MAX_STALLED_POLLS * POLL_INTERVAL_S
 TRUNCATION_COUNT = 4
-
-
-def lose_disks(payload_count=5):
-    """Return a cluster in which only HOLDER runs, and only it has the last commits."""
-    cluster = start_cluster(8)
-    backups = {index: cluster.hosts[index].disk.create_snapshot() for index in RESTORED}
-    cluster.commit_payloads(payload_count)
-    cluster.wait_until_converged()
-    cluster.world.run_for(1)
-    cluster.crash_servers([*STALE, *LOST])
-    for index, backup in backups.items():
-        cluster.hosts[index].restore_disk(backup)
-    for index in EMPTY:
-        cluster.hosts[index].wipe_disk()
-    return cluster
-
-
-def drop_messages(cluster, message_type):
-    """Return a function that reverts this call."""
-    filters = cluster.world.message_filters
-    filters.append(lambda _sender, _receiver, message: not isinstance(message, message_type))
-    return partial(filters.remove, filters[-1])
 
 
 @use_small_limits()

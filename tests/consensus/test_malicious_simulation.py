@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from ruvera.consensus.errors import SupersededError
-from tests.consensus.test_replica_simulation import FaultInjector, run_fault_phase, use_small_limits
+from tests.consensus.support.faults import FaultInjector, run_fault_phase, use_small_limits
 from tests.support.malicious_replica import Attack
 from tests.support.replicas import ReplicaCluster
 from tests.support.second_recovery import SecondRecoveryError, check_remaining_consent

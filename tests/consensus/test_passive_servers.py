@@ -7,17 +7,9 @@ from ruvera.consensus.leader import CERTIFICATE_WAIT_S
 from ruvera.consensus.log import MAX_UNFLUSHED_ENTRIES
 from ruvera.consensus.messages import AcknowledgementBatch, Append
 from ruvera.consensus.store import LedgerStore
-from tests.consensus.test_heavy_load import deliver_large_round
+from tests.consensus.support.large_rounds import deliver_large_round
+from tests.consensus.support.steady_load import SUBMISSION_INTERVAL_S, run_steady_load
 from tests.support.replicas import start_cluster
-
-SUBMISSION_INTERVAL_S = 0.02
-
-
-def run_steady_load(cluster, duration_s):
-    leader = cluster.get_replica(cluster.find_leader())
-    for _ in range(round(duration_s / SUBMISSION_INTERVAL_S)):
-        leader.submit(cluster.create_payload())
-        cluster.world.run_for(SUBMISSION_INTERVAL_S)
 
 
 def start_cluster_with_slow_followers():

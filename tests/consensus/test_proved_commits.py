@@ -7,8 +7,8 @@ from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import Append, FetchReply, LockOffer, PreVoteRequest, ProvedCommit
 from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.serialization import encode
-from tests.consensus.test_forks import lock_one_follower
-from tests.consensus.test_lock_transfer import (
+from tests.consensus.support.forks import lock_one_follower
+from tests.consensus.support.lost_disks import (
     EMPTY,
     HOLDER,
     LOST,
@@ -17,7 +17,7 @@ from tests.consensus.test_lock_transfer import (
     drop_messages,
     lose_disks,
 )
-from tests.consensus.test_recovery import list_recoveries
+from tests.consensus.support.recoveries import list_recoveries
 from tests.support.replicas import ReplicaCluster, start_cluster
 
 PAYLOAD_COUNT, PAYLOAD_BYTES = 200, 1000

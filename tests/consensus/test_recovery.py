@@ -6,16 +6,16 @@ from msgspec.structs import replace
 from ruvera.consensus.errors import CorruptLedgerError, ForkError
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import FetchReply, LockOffer, LogRecord, VoteReply
-from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.startup.recovery import verify_stored_log
 from ruvera.consensus.store import LedgerStore
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.election.checkpoint import Checkpoint, QuorumKind, verify_server_signatures
 from ruvera.election.closing_record import KeyDirectoryRecord
-from ruvera.election.entries import Recovered, compute_recovery_digest
-from tests.consensus.test_forks import list_commit_proofs
-from tests.consensus.test_store import write_record
+from ruvera.election.entries import compute_recovery_digest
+from tests.consensus.support.forks import list_commit_proofs
+from tests.consensus.support.records import write_record
+from tests.consensus.support.recoveries import drop_commit, list_recoveries
 from tests.support.replicas import start_cluster
 
 SURVIVORS = [0, 1, 2, 3, 4]
@@ -32,11 +32,6 @@ def cluster():
     cluster.world.run_for(5)
     cluster.start_servers([0])
     return cluster
-
-
-def list_recoveries(cluster):
-    entries = enumerate(decode_consensus_entry(payload) for payload, _ in cluster.committed)
-    return [(index, entry) for index, entry in entries if isinstance(entry, Recovered)]
 
 
 def test_quorum_resumes_from_the_most_advanced_log_and_signs_the_record(cluster):
@@ -131,24 +126,6 @@ def test_empty_disks_alone_cannot_recover(cluster):
     cluster.world.run_for(60)
     assert cluster.find_leader() is None
     assert "consent of a server with data" in cluster.get_replica(0).describe_blocker()
-
-
-def drop_commit():
-    """Return a stopped cluster whose survivors lack a commit, with them and the lost servers."""
-    cluster = start_cluster(8)
-    lost = [cluster.find_leader(), *cluster.list_followers()[:2]]
-    survivors = [index for index in cluster.indexes if index not in lost]
-    cluster.crash_servers(survivors[:3])
-    size = len(cluster.committed)
-    cluster.commit_payloads()
-    cluster.world.run_for(5)
-    checkpoint = cluster.get_replica(lost[0]).checkpoint
-    cluster.crash_servers(cluster.indexes)
-    del cluster.committed[size:]
-    cluster.dropped_branch_servers = set(lost)
-    for index in survivors[3:]:
-        cluster.hosts[index].wipe_disk()
-    return cluster, survivors, lost, checkpoint
 
 
 def test_server_that_returns_with_a_dropped_commit_halts_and_keeps_it():

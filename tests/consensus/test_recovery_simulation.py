@@ -11,11 +11,11 @@ import pytest
 
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import ProvedCommit
-from tests.consensus.test_replica_simulation import use_small_limits
-from tests.consensus.test_rollback import Backup
+from tests.consensus.support.backups import Backup
+from tests.consensus.support.faults import use_small_limits
+from tests.consensus.support.settling import SERVER_COUNTS, commit_and_settle
 from tests.support.replicas import start_cluster
 
-SERVER_COUNTS = (3, 4, 5, 6, 8, 9, 5, 16)
 CONSENT_INTERVAL_S = 90
 PROGRESS_TIMEOUT_S = 600
 
@@ -40,12 +40,6 @@ def operate_until_live(cluster, servers):
         return all(cluster.get_replica(index).is_live for index in servers)
 
     world.run_until(is_live, PROGRESS_TIMEOUT_S, poll_interval_s=0.5)
-
-
-def commit_and_settle(cluster):
-    cluster.world.run_for(3)
-    cluster.commit_payloads(cluster.world.rng.choice([1, 20, 100]))
-    cluster.world.run_for(5)
 
 
 def drop_latest_commits(cluster, backups):

@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.messages import LockOffer
-from tests.consensus.test_lock_transfer import HOLDER, LOST, STALE, STALL_TIMEOUT_S, lose_disks
-from tests.consensus.test_recovery import drop_commit, list_recoveries
-from tests.consensus.test_recovery_simulation import SERVER_COUNTS, commit_and_settle
-from tests.consensus.test_rollback import Backup
+from tests.consensus.support.backups import Backup
+from tests.consensus.support.lost_disks import HOLDER, LOST, STALE, STALL_TIMEOUT_S, lose_disks
+from tests.consensus.support.recoveries import drop_commit, list_recoveries
+from tests.consensus.support.settling import SERVER_COUNTS, commit_and_settle
 from tests.support.replicas import start_cluster
 
 

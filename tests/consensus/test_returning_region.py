@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest
-from tests.consensus.test_passive_servers import run_steady_load
+from tests.consensus.support.steady_load import run_steady_load
 from tests.support.replicas import start_cluster
 
 

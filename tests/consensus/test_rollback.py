@@ -7,25 +7,10 @@ from ruvera.consensus.errors import ForkError
 from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.errors import InputError
-from tests.consensus.test_lock_transfer import STALL_TIMEOUT_S
-from tests.consensus.test_recovery import list_recoveries
+from tests.consensus.support.backups import Backup
+from tests.consensus.support.lost_disks import STALL_TIMEOUT_S
+from tests.consensus.support.recoveries import list_recoveries
 from tests.support.replicas import ReplicaCluster, start_cluster
-
-
-class Backup:
-    """The data and key directories of all servers."""
-
-    def __init__(self, cluster):
-        cluster.world.run_for(5)
-        self.cluster, self.size = cluster, len(cluster.committed)
-        self.disks = [host.disk.create_snapshot() for host in cluster.hosts]
-        self.records = [store.record for store in cluster.closing_stores]
-
-    def restore_servers(self, servers, with_keys=False):
-        for index in servers:
-            self.cluster.hosts[index].restore_disk(self.disks[index])
-            if with_keys:
-                self.cluster.closing_stores[index].record = self.records[index]
 
 
 def stop_cluster_after_backup(server_count=5):

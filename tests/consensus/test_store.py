@@ -9,6 +9,7 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.errors import InputError
 from ruvera.runtime import DeleteRange, Put, Table
+from tests.consensus.support.records import write_record
 from tests.support.replicas import get_election, start_cluster
 
 
@@ -20,12 +21,6 @@ def cluster():
     cluster.commit_payloads(10)
     cluster.crash_servers([0])
     return cluster
-
-
-def write_record(disk, index, record):
-    ledger_store = LedgerStore(disk)
-    ledger_store.write_records(index, [record], lambda: None)
-    ledger_store.flush_writes()
 
 
 def restart_server(cluster):

@@ -11,7 +11,7 @@ from ruvera.simulator.secrecy_checks import check_share_storage
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.workload import TraceRow
 from tests.end_to_end.harness import extend_python_path
-from tests.simulator.test_reports import create_record
+from tests.simulator.reports import create_record
 
 
 def test_logged_shares_and_an_early_decryption_share_fail_the_run(tmp_path, monkeypatch):

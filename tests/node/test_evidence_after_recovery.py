@@ -9,20 +9,20 @@ from ruvera.election.entries import ClusterOpened
 from ruvera.errors import VerificationError
 from ruvera.node.evidence.store import verify_cluster_draft
 from ruvera.protocol.evidence import decode_evidence, verify_evidence
-from tests.node.test_evidence_repair import REPAIR_TIME_S
-from tests.node.test_evidence_store import (
-    commit_subtotal,
-    fetch_evidence,
-    has_valid_copy,
-    open_cluster,
-    submit_entry,
-)
 from tests.simulation.malicious_election import MaliciousElection
 from tests.simulation.mirrors import SimulatedMirror
 from tests.simulation.operators import Operators
 from tests.simulation.scenarios import recover_from_backups
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import ELECTION_ID
+from tests.support.evidence_store import (
+    REPAIR_TIME_S,
+    commit_subtotal,
+    fetch_evidence,
+    has_valid_copy,
+    open_cluster,
+    submit_entry,
+)
 from tests.support.records import create_evidence
 
 

@@ -18,16 +18,16 @@ from ruvera.node.evidence.repair import RESCAN_DELAY_S
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.lobby import placement
 from ruvera.node.probes import RegionReply
-from tests.node.test_evidence_store import (
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.observers import record_messages
+from tests.support.evidence_store import (
     CLUSTER_ID,
     fetch_evidence,
     has_valid_copy,
     open_cluster,
 )
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.observers import record_messages
 
 REGION_COUNT = 4
 

@@ -10,17 +10,16 @@ from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.runtime import Put, Table
-from tests.node.test_evidence_store import (
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+from tests.support.evidence_store import (
     DELETE_ALL_EVIDENCE,
+    REPAIR_TIME_S,
     commit_subtotal,
     fetch_evidence,
     has_valid_copy,
     restart_without_evidence,
 )
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-
-REPAIR_TIME_S = HOLDER_LOSS_TIMEOUT_S + RESCAN_DELAY_S
 
 
 @pytest.fixture

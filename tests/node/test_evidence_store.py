@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
-from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
+from ruvera.election.entries import ClusterAborted
 from ruvera.errors import VerificationError
 from ruvera.node.evidence import store
 from ruvera.node.evidence.copies import read_evidence
@@ -12,17 +12,24 @@ from ruvera.node.evidence.fetcher import Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
-from ruvera.protocol.evidence import decode_evidence, has_committed_digests
+from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.sizes import compute_max_roster_bytes
-from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.runtime import Put, Table
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
 from tests.simulation.final_checks import wait_for_receipts
 from tests.support.amendments import sign_next_amendment
-from tests.support.ledgers import add_signature, create_subtotal
-
-CLUSTER_ID = b"c" * 32
-DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
+from tests.support.evidence_store import (
+    CLUSTER_ID,
+    DELETE_ALL_EVIDENCE,
+    commit_subtotal,
+    fetch_evidence,
+    has_valid_copy,
+    open_cluster,
+    restart_without_evidence,
+    submit_entry,
+)
+from tests.support.ledgers import create_subtotal
 
 
 @pytest.fixture
@@ -35,24 +42,6 @@ def election(server_count):
     with SimulatedElection(seed=0, server_count=server_count) as election:
         election.wait_until_open()
         yield election
-
-
-def commit_subtotal(election):
-    wait_for_receipts(election, election.add_devices(20, rtt_ms=70, region=0), timeout_s=60)
-    election.world.run_for(1)
-    return election.ledger.subtotals[0]
-
-
-def submit_entry(election, server, entry):
-    election.world.hosts[server].program.context.replica.submit(encode_entry(entry))
-    election.world.run_for(1)
-
-
-def open_cluster(election, coordinator, cluster_id=CLUSTER_ID):
-    voters = tuple(range(100 + 20 * coordinator, 120 + 20 * coordinator))
-    entry = ClusterOpened(cluster_id, coordinator, voters, (0, 1, 2))
-    submit_entry(election, coordinator, add_signature(election.configuration, entry, coordinator))
-    assert cluster_id in election.get_state().open_clusters
 
 
 def send_messages(election, sender, *messages):
@@ -88,27 +77,6 @@ def test_no_subtotal_is_attested_with_a_voter_whose_key_can_still_change(electio
     for fields in ({"voter_indexes": (*voters, 0)}, {"cluster_id": bytes(32)}):
         with pytest.raises(VerificationError, match="does not reserve"):
             store.attest_subtotal(context, replace(subtotal, **fields), bytes(32))
-
-
-def has_valid_copy(host, entry):
-    stored = read_evidence(host.disk, entry.subtotal.cluster_id)
-    return stored.is_complete and has_committed_digests(entry, stored.draft, stored.completion)
-
-
-def fetch_evidence(election, server, entry):
-    results = []
-    election.world.hosts[server].program.evidence.fetch(entry, results.append)
-    election.wait_until(lambda: results, 30, "result of the fetch")
-    return results[0]
-
-
-def restart_without_evidence(election, server):
-    host = election.world.hosts[server]
-    host.crash()
-    host.disk.write([DELETE_ALL_EVIDENCE])
-    host.start()
-    election.world.run_for(25)
-    return host.program.evidence_repair
 
 
 @pytest.mark.parametrize("server_count", [5, 17])

@@ -13,7 +13,7 @@ from ruvera.simulator.report import (
 from ruvera.simulator.summary import write_summary
 from ruvera.simulator.uncounted import count_causes, select_unpermitted_causes
 from ruvera.simulator.workload import Shard
-from tests.simulator.test_reports import SERVERS, USAGE, create_fleet_report, create_record
+from tests.simulator.reports import SERVERS, USAGE, create_fleet_report, create_record
 
 HUNG_SERVERS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K46: servers that hang are like paused ones"

@@ -9,7 +9,7 @@ from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS
 from ruvera.consensus.store import LedgerStore
 from ruvera.errors import VerificationError
 from ruvera.runtime import Table
-from tests.node.test_evidence_store import DELETE_ALL_EVIDENCE, fetch_evidence
+from tests.support.evidence_store import DELETE_ALL_EVIDENCE, fetch_evidence
 from tests.trustee.support import (
     BALLOT_COUNT,
     Snapshot,
