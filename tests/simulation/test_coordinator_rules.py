@@ -70,6 +70,7 @@ def test_successor_needs_the_quorum_unless_a_certificate_is_out(
 
 def test_successor_without_the_roster_dissolves_at_once_if_no_set_was_confirmed(election):
     record_messages(election, StandbyRoster, lambda _: True)
+    record_messages(election, ForwardReply, lambda _: not list_entries(election, ClusterReassigned))
     election.add_devices(20, region=1, rtt_ms=150)
     _, coordinator = wait_for_cluster(election)
     election.crash_server(coordinator)

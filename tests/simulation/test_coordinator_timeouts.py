@@ -153,7 +153,7 @@ def test_successor_that_learns_of_its_cluster_last_polls_at_once(
 @pytest.mark.parametrize("is_late", [False, True])
 def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stage_times_s, is_late):
     starts = record_messages(election, StartCluster, lambda _: len(starts) == 1)
-    election.add_devices(20, rtt_ms=50)
+    election.add_devices(20, rtt_ms=50, region=(election.find_leader() + 1) % 4)
     election.wait_until(lambda: starts, 15, "roster")
     leader, [(_, _, message)] = election.find_leader(), starts
     lobby, coordinator = (election.world.hosts[(leader + offset) % 8] for offset in (2, 3))

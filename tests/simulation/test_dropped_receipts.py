@@ -54,7 +54,7 @@ def test_voters_of_dropped_ballots_can_vote_again(monkeypatch, has_stored_state)
 def test_malicious_leader_cannot_make_a_server_without_a_quorum_send_a_receipt():
     with ScriptedElection() as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         falsify_rounds(election, lambda _: range(election.manifest.server_count))
         follower, *others = election.peers
         for index in others:
@@ -97,7 +97,7 @@ def test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays()
         election.unreachable_servers.add(follower)
         node = election.world.hosts[follower].program
         node.context.replica._context.apply_commits = lambda: None
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         closes_at_s = election.manifest.closes_at_s + 60
         submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=closes_at_s)
         election.world.run_for(1)
@@ -113,7 +113,7 @@ def test_open_page_gets_no_receipt_from_commits_that_a_malicious_leader_delays()
 def test_servers_without_a_quorum_send_receipts_if_too_few_others_remain_for_a_recovery():
     with SimulatedElection(0, 5) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         election.world.run_for(1)
         for stopped_server, expects_receipt in ((4, True), (3, True), (2, False)):
             election.crash_server(stopped_server)

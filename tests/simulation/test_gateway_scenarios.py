@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from ruvera.consensus.messages import Submit
 from ruvera.consensus.replica import Replica
+from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import cast_scheduler
+from ruvera.node.gateway.cast_deposits import CastDeposits
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
-from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
 from ruvera.protocol import frames
@@ -19,10 +20,14 @@ from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Period, RefusalReason, WaitReason
 from ruvera.serialization import encode
 from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.gateways import RawDevice, create_open, limit_capacity
 from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import select_follower
+from tests.simulation.scenarios import assert_counted, select_follower
 
 
 def record_frames(election, frame_type):
@@ -46,7 +51,7 @@ def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(el
     devices = election.add_devices(25, reading_s=720, rtt_ms=70)
     election.world.run_for(719)
     assert len(records) <= (2 + 720 // 45) * len(devices)
-    wait_for_receipts(election, devices, timeout_s=10)
+    wait_for_receipts_or_deposits(election, devices, timeout_s=10)
     assert len(election.sockets) == len(devices)
 
 
@@ -62,7 +67,7 @@ def test_open_pages_cast_after_the_loss_of_their_gateway(election, action):
         assert host.program.gateway.session_count == 0
     else:
         election.crash_server(host.index, is_power_loss=action == "power_loss")
-    wait_for_receipts(election, devices, timeout_s=20)
+    assert_counted(election, devices, timeout_s=20)
 
 
 def test_casts_leave_a_killed_gateway_before_open_pages(election):
@@ -123,22 +128,22 @@ def test_devices_leave_a_paused_gateway_within_a_second(election):
 
 
 def test_cast_waits_for_a_key_generation_with_a_crashed_and_a_slow_server():
-    with SimulatedElection(0, 5) as election:
+    with SimulatedElection(0, 5, grace_s=30) as election:
         election.crash_server(4)
         devices = election.add_devices(20, reading_s=0, rtt_ms=20)
         election.world.hosts[3].extra_fsync_s = 1
-        wait_for_receipts(election, devices)
+        assert_counted(election, devices)
 
 
 def test_cast_waits_for_a_key_generation_that_misses_the_opening_time():
-    with SimulatedElection(0, 5) as election:
+    with SimulatedElection(0, 5, grace_s=30) as election:
         world = election.world
         world.message_filters.append(lambda *items: world.now_s > 4 or type(items[2]) is not Submit)
         world.run_for(2)
         devices = election.add_devices(20, reading_s=0, rtt_ms=20)
         world.run_for(2)
         assert election.get_state().election_key is None
-        wait_for_receipts(election, devices)
+        assert_counted(election, devices)
 
 
 @pytest.mark.parametrize(("after_close_s", "is_final"), [(-10, False), (2, False), (15, True)])
@@ -202,6 +207,7 @@ def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election
 
 
 @pytest.mark.parametrize("max_session_count", [5000, 40])
+@pytest.mark.parametrize("grace_s", [DEFAULT_GRACE_S])
 def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     election, monkeypatch, max_session_count
 ):
@@ -209,16 +215,16 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     limit_capacity(election, monkeypatch, voters_per_s=2.5)
     start_s, admission_times_s = election.world.now_s, {}
 
-    def record_admission(_sender, _receiver, message):
-        for ticket in message.tickets if isinstance(message, SubmitTickets) else ():
-            admission_times_s.setdefault(ticket.join.header.voter_index, election.world.now_s)
-        return True
+    def record_admission(deposits, cast):
+        admission_times_s.setdefault(cast.voter_index, election.world.now_s)
+        add_cast(deposits, cast)
 
-    election.world.message_filters.append(record_admission)
+    add_cast = CastDeposits.add_cast
+    monkeypatch.setattr(CastDeposits, "add_cast", record_admission)
     for region, count in enumerate((160, 120, 80, 40)):
         election.add_devices(count, spread_s=32, region=region)
     election.schedule_close(delay_s=32)
-    wait_for_receipts(election, election.devices)
+    wait_for_receipts_or_deposits(election, election.devices)
     assert len(election.sockets) < 2 * len(election.devices)
     drain_s = len(election.devices) / 2.5
     assert max(admission_times_s.values()) - start_s < drain_s / 0.9
@@ -311,12 +317,11 @@ def test_devices_that_vanished_three_seconds_ago_get_no_seat_near_close(election
     assert min(item.header.voter_index for _, roster in rosters for item in roster.members) == 15
 
 
-def test_waiting_voters_stay_in_the_lobby_while_they_change_their_gateway(election):
+def test_waiting_voters_return_to_the_lobby_after_they_change_their_gateway(election):
     devices = election.add_devices(9, rtt_ms=70)
     election.world.run_for(44)
-    for _ in range(600):
-        election.world.run_for(0.005)
-        assert max(node.lobby.voter_count for node in election.world.list_programs()) == 9
+    election.world.run_for(3)
+    assert max(node.lobby.voter_count for node in election.world.list_programs()) == 9
     assert len(election.sockets) == 2 * len(devices)
 
 
@@ -347,7 +352,7 @@ def test_queue_survives_a_short_outage_and_leaves_in_a_long_one(election, monkey
 def test_held_cast_gets_no_answer_from_a_server_that_catches_up(election):
     host, hellos = select_follower(election), record_frames(election, frames.Hello)
     election.crash_server(host.index)
-    wait_for_receipts(election, election.add_devices(25))
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
     election.world.isolate_servers([host.index])
     host.start()
     devices = [
@@ -387,17 +392,18 @@ def test_congested_gateway_queues_voters_until_it_recovers(election):
     host.program.gateway.load.event_loop_lag_s = host.extra_fsync_s = 0.8
     retries = record_frames(election, frames.RetryAfter)
     devices = election.add_devices(300, spread_s=4, region=host.region, rtt_ms=200)
-    election.world.run_for(4)
+    election.wait_until(lambda: retries and host.program.gateway.is_overloaded, 4, "overload")
     nodes = election.world.list_programs()
     assert [node for node in nodes if node.gateway.is_overloaded] == [host.program]
     assert {(server, frame.server_index is None) for server, frame in retries} == {
         (host.index, False)
     }
+    election.world.run_for(4)
     host.program.gateway.load.event_loop_lag_s = host.extra_fsync_s = 0
     election.schedule_close(delay_s=15)
-    wait_for_receipts(election, devices)
-    assert not host.program.gateway.is_overloaded
+    wait_for_receipts_or_deposits(election, devices)
     finish_election(election)
+    assert not host.program.gateway.is_overloaded
 
 
 def test_idle_gateway_queues_voters_while_their_coordinator_lags(election, monkeypatch):
@@ -468,12 +474,14 @@ def test_gateway_releases_its_devices_at_once_if_cut_off_but_not_for_a_lost_lead
 def test_gateway_without_any_route_to_the_lobby_sends_its_voters_elsewhere(election):
     world, host, leader = election.world, select_follower(election), election.find_leader()
     others = [item for item in world.hosts[1:4] if item.index not in (leader, host.index)]
-    wait_for_receipts(election, election.add_devices(50, region=others[0].region, rtt_ms=70))
+    wait_for_receipts_or_deposits(
+        election, election.add_devices(50, region=others[0].region, rtt_ms=70)
+    )
     world.block_links([host.index], [item.index for item in world.hosts if item.index != leader])
     world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
     devices = election.add_devices(10, region=host.region)
     devices += election.add_devices(10, region=others[0].region)
-    wait_for_receipts(election, devices, timeout_s=40)
+    assert_counted(election, devices, timeout_s=40)
 
 
 def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewhere(
@@ -487,9 +495,7 @@ def test_gateway_without_any_route_to_the_coordinator_sends_its_members_elsewher
     world.run_until(lambda: deals, 30, poll_interval_s=0.001)
     world.block_links([coordinator], [host.index])
     world.message_filters.append(lambda *arguments: not isinstance(arguments[2], Envelope))
-    # During the hold, the root lobby may move to the server that the gateway cannot reach.
-    timeout_s = 30
-    wait_for_receipts(election, devices, timeout_s)
+    wait_for_receipts(election, devices, timeout_s=30)
     assert election.list_exposed_voters() == []
 
 

@@ -36,7 +36,7 @@ def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
 def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         election.world.run_for(2)
         for index in (1, 2):
             election.crash_server(index)
@@ -52,7 +52,7 @@ def test_gateway_without_a_quorum_ends_no_new_cast_with_its_receipt():
 def test_gateway_without_a_quorum_sends_a_seated_device_no_receipt():
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         election.world.run_for(2)
         for index in (0, 2):
             election.crash_server(index)
@@ -72,7 +72,7 @@ def test_gateway_without_a_quorum_sends_no_receipt_between_the_grace_and_the_clo
     monkeypatch.setattr("ruvera.node.lifecycle.closing.Closing._record_root", lambda *_: False)
     with SimulatedElection(0, 3, grace_s=10) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         election.schedule_close()
         election.world.run_until(lambda: election.get_state().grace_ended_index, 120)
         election.world.run_for(2)
@@ -87,7 +87,7 @@ def test_gateway_without_a_quorum_sends_no_receipt_between_the_grace_and_the_clo
 def test_leader_that_resumes_without_its_quorum_makes_no_receipt_current():
     with SimulatedElection(0, 5) as election:
         election.wait_until_open()
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         election.world.run_for(2)
         leader = election.get_state().leader
         follower, *others = (index for index in range(5) if index != leader)

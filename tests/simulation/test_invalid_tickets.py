@@ -12,7 +12,7 @@ from tests.simulation.observers import record_messages
 from tests.support.elections import ELECTION_ID
 
 MALICIOUS_SERVER = 3
-VOTER = 1023
+VOTER = 1000
 
 
 @pytest.fixture

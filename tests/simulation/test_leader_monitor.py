@@ -36,18 +36,14 @@ def election():
         yield election
 
 
-def wait_until_deposed(election, timeout_s):
-    election.wait_until(
-        lambda: election.find_leader() not in (None, FIRST_LEADER), timeout_s, "other leader"
-    )
-
-
 @pytest.mark.parametrize(
     "entry_factories",
     [[create_adoption], [create_empty_opening], [create_adoption, create_empty_opening]],
     ids=["adoption", "opening_without_voters", "both"],
 )
-def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, entry_factories):
+def test_leader_that_takes_each_cluster_before_its_opening_is_deposed_or_suspended(
+    election, entry_factories
+):
     leader = election.context.replica._leader
     enqueue_payload = leader.enqueue_payload
 
@@ -62,7 +58,9 @@ def test_leader_that_takes_each_cluster_before_its_opening_is_deposed(election, 
     leader.enqueue_payload = take_cluster
     devices = election.add_devices(40)
     election.add_devices(2 * round(DEPOSITION_TIMEOUT_S), DEPOSITION_TIMEOUT_S)
-    wait_until_deposed(election, DEPOSITION_TIMEOUT_S)
+    election.wait_until(lambda: election.get_state().ballot_count, DEPOSITION_TIMEOUT_S, "subtotal")
+    is_suspended = FIRST_LEADER in election.get_state().suspended_servers
+    assert is_suspended or election.find_leader() != FIRST_LEADER
     assert_counted(election, devices)
 
 

@@ -15,7 +15,11 @@ from ruvera.protocol import frames
 from ruvera.serialization import encode
 from tests.simulation.attack_scenarios import FIRST_LEADER, GRACE_S, ScriptedElection
 from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.final_checks import (
+    finish_election,
+    wait_for_receipts,
+    wait_for_receipts_or_deposits,
+)
 from tests.simulation.observers import list_entries
 from tests.simulation.operators import Operators
 from tests.simulation.scenarios import submit_amendment
@@ -153,8 +157,8 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
         election.world.run_for(1)
         assert list_entries(election, entries.ClusterOpened) == [opening]
         assert election.ledger.entries[-1][1] == entries.decode_entry(subtotal)
-        wait_for_receipts(election, election.add_devices(20))
-        finish_election(election, RESULT_TIMEOUT_S)
+        wait_for_receipts_or_deposits(election, election.add_devices(20, rtt_ms=70))
+        finish_election(election, RESULT_TIMEOUT_S, may_lose_voters=True)
         assert election.get_state().get_receipt_index(voter_index) is None
 
 
@@ -261,7 +265,7 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         election.crash_server(FIRST_LEADER)
         operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
-        wait_for_receipts(election, election.add_devices(20))
+        wait_for_receipts(election, election.add_devices(20, rtt_ms=70))
         replicas = [node.context.replica for node in election.list_honest_nodes()]
         assert all(replica.checkpoint.term < dropped.certificate.term for replica in replicas)
         election.world.hosts[FIRST_LEADER].start()

@@ -23,8 +23,7 @@ def wait_for_roster(election):
 def test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one(election):
     election.schedule_close(5)
     devices = add_voters(election, 15)
-    election.world.run_for(0.5)
-    seated_devices = add_voters(election, 1, voter_index=0)
+    seated_devices = add_voters(election, 1, spread_s=0.1, voter_index=0)
     wait_for_roster(election)
     election.silence_devices(seated_devices)
     assert_counted(election, devices)
@@ -48,10 +47,9 @@ def test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody(election, d
 @pytest.mark.parametrize("grace_s", [30])
 def test_second_device_does_not_cost_a_member_with_slow_storage_the_vote(election, monkeypatch):
     election.schedule_close(15)
-    devices = add_voters(election, 11)
+    devices = add_voters(election, 12)
     devices[-1].store = SlowStore(election.world, monkeypatch, 8)
-    election.world.run_for(0.5)
-    seated_devices = add_voters(election, 1, voter_index=0)
+    seated_devices = add_voters(election, 1, spread_s=0.1, voter_index=0)
     wait_for_roster(election)
     election.silence_devices(seated_devices)
     assert_counted(election, devices[1:])

@@ -255,6 +255,8 @@ class MaliciousServer:
             if ServerAttack.SEIZE_CLUSTERS in self._attacks:
                 reassignment = entries.ClusterReassigned(entry.cluster_id, self.server_index, 1)
                 self._submit_entry(self._sign_record(reassignment))
+            if ServerAttack.FORGE_SUBTOTALS in self._attacks:
+                self._forge_subtotal(entry)
             if ServerAttack.FORGE_TRANSITIONS in self._attacks:
                 abort = entries.ClusterAborted(entry.cluster_id)
                 self._submit_entry(self._sign_record(abort))
@@ -281,7 +283,6 @@ class MaliciousServer:
             for attack, action in (
                 (ServerAttack.FORGE_VERDICTS, self._forge_verdict),
                 (ServerAttack.FORGE_AUTHORITY, self._forge_authority),
-                (ServerAttack.FORGE_SUBTOTALS, self._forge_subtotal),
                 (ServerAttack.FORGE_TRANSITIONS, self._forge_close),
                 (ServerAttack.INVENT_CLUSTERS, self._invent_cluster),
                 (ServerAttack.REUSE, self._prove_other_commit),
@@ -325,17 +326,13 @@ class MaliciousServer:
         )
         self._runtime.broadcast(self._peers, self._sign_record(append))
 
-    def _forge_subtotal(self) -> None:
+    def _forge_subtotal(self, opening: entries.ClusterOpened) -> None:
         manifest, key, rng = self._context.manifest, self._context.state.election_key, self._rng
-        voters = tuple(range(manifest.roll_size - INVENTED_CLUSTER_SIZE, manifest.roll_size))
-        if not all(map(self._context.state.is_free, voters)):
-            return
+        voters = opening.voter_indexes
         subtotal = create_subtotal(
-            manifest, key, rng.randbytes(32), voters, [1] * manifest.slot_count, rng
+            manifest, key, opening.cluster_id, voters, [1] * manifest.slot_count, rng
         )
         holders = tuple(self._coalition.signing_keys)
-        opening = entries.ClusterOpened(subtotal.cluster_id, self.server_index, voters, holders)
-        self._submit_entry(self._sign_record(opening))
         digests = (bytes(32), self._context.state.prefix_digest)
         digest = entries.compute_subtotal_digest(manifest.digest, subtotal, *digests)
         for repeat_count in (1, manifest.decryption_threshold):

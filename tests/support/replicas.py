@@ -8,9 +8,9 @@ from itertools import count
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.consensus.relay import RELAY_GROUP_SIZE
-from ruvera.consensus.replica import Replica, initialize_storage
+from ruvera.consensus.replica import Replica
 from ruvera.consensus.startup.recovery import record_recovery_consent
-from ruvera.consensus.store import LedgerStore
+from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode

@@ -13,6 +13,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.verification import get_election_key, summarize_deposit
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.timing import CAST_DEADLINE_S, PEER_TIMEOUT_S
 from ruvera.protocol.frames import Deposit
 
@@ -31,7 +32,8 @@ def compute_max_batch_size(manifest: Manifest) -> int:
 class DepositHolder:
     """Attests deposits only after their fsync."""
 
-    def __init__(self, context: NodeContext, table: DepositTable) -> None:
+    def __init__(self, context: NodeContext, table: DepositTable, clock: ElectionClock) -> None:
+        self._clock = clock
         self._context = context
         self._table = table
         self._max_batch_size = compute_max_batch_size(context.manifest)
@@ -47,7 +49,9 @@ class DepositHolder:
                 f"a batch has {len(message.deposits)} deposits, expected 1 to "
                 f"{self._max_batch_size}"
             )
-        if not context.replica.is_ready or context.state.grace_ended_index is not None:
+        # The entry that ends the grace can be late, and the sender may ignore the deadline.
+        is_late = context.state.grace_ended_index is not None or self._clock.has_grace_expired()
+        if not context.replica.is_ready or is_late:
             return
         self._verify_quota(sender)
         summaries = [summarize_deposit(context, deposit) for deposit in message.deposits]

@@ -18,13 +18,13 @@ from ruvera.node.lobby.placement import Placement
 
 
 class DepositServices:
-    """One server's part in deposits and sets. Without trustees, none of them has any work."""
+    """One server's part in deposits and sets."""
 
     def __init__(self, context: NodeContext, placement: Placement, lifecycle: Lifecycle) -> None:
         self._context = context
         self.table = table = DepositTable(context.storage)
         verifier = SetVerifier(context)
-        self.holder = DepositHolder(context, table)
+        self.holder = DepositHolder(context, table, lifecycle.clock)
         self.copier = DepositCopier(context, table)
         self.recorder = DepositRecorder(context, placement, self.copier)
         self.set_opener = SetOpener(context, lifecycle.clock, lifecycle.exchange)

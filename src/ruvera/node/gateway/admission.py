@@ -9,11 +9,12 @@ from ruvera.ledger.state import ElectionState, Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
-from ruvera.node.lifecycle.clock import ElectionClock, Period
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
     Hello,
     Open,
+    Period,
     RefusalReason,
     Refused,
 )

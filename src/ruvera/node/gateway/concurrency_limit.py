@@ -5,7 +5,7 @@ server lags reacts too late and oscillates. A limit on concurrency admits one vo
 finishes, whichever resource is the bottleneck. See journal/decisions/admission-queue.md.
 """
 
-# One gateway alone can always fill a cluster and the lobby's reserve.
+# One gateway alone can always fill three rosters.
 MIN_LIMIT = 60
 MAX_LIMIT = 3000
 DECREASE_FACTOR = 0.93

@@ -48,7 +48,7 @@ class LoadControl:
         is_busy = is_busy or self._placement.is_surging()
         self.heartbeat_policy = heartbeats.HeartbeatPolicy(
             heartbeats.BUSY_INTERVAL_S if is_busy else heartbeats.FAST_INTERVAL_S,
-            # Near close, both ends must notice the other's silence before the last clusters form.
+            # Near close, both ends must notice the other's silence in time for a deposit.
             self._clock.get_time_until_close_s() - ROUND_TIMEOUT_S,
             self._availability.is_available(),
         )
