@@ -15,6 +15,7 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     encode_entry,
 )
+from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
 from tests.simulation import random_attacks
@@ -141,7 +142,7 @@ def test_every_message_and_entry_type_is_forged():
 
         expected_types = set(get_args(Entry)) - set(get_args(ConsensusEntry))
         # A forger lacks their signatures, so an honest leader refuses them before the ledger.
-        inadmissible_types = {DepositsRecorded, *get_args(TrusteeEntry)}
+        inadmissible_types = {DepositsRecorded, SegmentEncoded, *get_args(TrusteeEntry)}
         expected_types -= inadmissible_types
         if not election.ledger.subtotals:
             # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.

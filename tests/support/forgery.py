@@ -67,6 +67,8 @@ class Forger:
                 return rng.randbytes(schema.min_length or rng.choice([0, 16]))
             case inspect.IntType() | inspect.FloatType():
                 return rng.randrange(rng.choice([self._server_count, self._server_count, 2**31]))
+            case inspect.StrType():
+                return rng.choice(["", "text"])
             case inspect.BoolType():
                 return rng.random() < 0.5
             case inspect.NoneType():
