@@ -1,6 +1,6 @@
 """The clock, network and disk that server logic runs on.
 
-The server process implements these interfaces with asyncio, TLS sockets and SQLite, and the
+The server process implements these interfaces with asyncio, TLS sockets and files, and the
 deterministic simulation implements them from a seed. All callbacks run on one thread, and never
 inside the call that registered them.
 """
@@ -50,7 +50,10 @@ class Runtime(Protocol):
 
 
 class Table(Enum):
-    """The tables of a data directory. A corrupt row of EVIDENCE or CACHE reads as missing."""
+    """The tables of a data directory. A corrupt row of EVIDENCE or CACHE reads as missing.
+
+    LOG belongs to the storage itself, which keeps the log's records in it.
+    """
 
     METADATA = "metadata"
     LOG = "log"
@@ -78,8 +81,25 @@ class EraseRange(DeleteRange, frozen=True):
     """A DeleteRange for secrets: no file of the storage keeps a deleted value. It is slower."""
 
 
+class ReplaceRecords(Record, frozen=True):
+    """Replace the log's records from `first_index` on, which is at most their number."""
+
+    first_index: int
+    records: Sequence[bytes] = ()
+
+
+class PutLogValue(Record, frozen=True):
+    """Replace a value that changes with most rounds. A write of only the log is the cheapest."""
+
+    key: bytes
+    value: bytes
+
+
+Operation = Put | DeleteRange | ReplaceRecords | PutLogValue
+
+
 class Storage(Protocol):
-    """An ordered key-value store. A read is only guaranteed to see writes that are durable."""
+    """Ordered tables and a log. A read is only guaranteed to see writes that are durable."""
 
     @property
     def commit_count(self) -> int:
@@ -91,8 +111,14 @@ class Storage(Protocol):
     def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         """Return up to `limit` (key, value) pairs from `first_key` on, in key order."""
 
+    def read_records(self, first_index: int, limit: int) -> list[bytes]:
+        """Return up to `limit` records of the log from `first_index` on."""
+
+    def get_log_value(self, key: bytes) -> bytes | None:
+        """Return the value of the last PutLogValue of `key`, or None."""
+
     def write(
-        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+        self, operations: Sequence[Operation], on_durable: Callable[[], None] | None = None
     ) -> None:
         """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
 

@@ -9,6 +9,7 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.errors import InputError
 from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.server.log_file import CorruptLogError
 from tests.consensus.support.records import write_record
 from tests.support.replicas import get_election, start_cluster
 
@@ -35,20 +36,19 @@ def test_second_initialization_is_refused_and_changes_nothing(cluster):
 
 
 @pytest.mark.parametrize("row_index", [0, -1])
-@pytest.mark.parametrize("table", [Table.LOG, Table.METADATA])
-def test_flipped_bit_stops_the_server(cluster, table, row_index):
+def test_flipped_bit_stops_the_server(cluster, row_index):
     disk = cluster.hosts[0].disk
-    key, value = disk.scan(table, b"", 10_000)[row_index]
-    disk.write([Put(table, key, value[:-1] + bytes([value[-1] ^ 1]))])
+    key, value = disk.scan(Table.METADATA, b"", 10_000)[row_index]
+    disk.write([Put(Table.METADATA, key, value[:-1] + bytes([value[-1] ^ 1]))])
     with pytest.raises(CorruptLedgerError, match="fails its checksum"):
         restart_server(cluster)
 
 
-def test_missing_entry_stops_the_server(cluster):
+def test_missing_block_stops_the_server(cluster):
     disk = cluster.hosts[0].disk
-    key, _ = disk.scan(Table.LOG, b"", 8)[7]
+    key, _ = disk.scan(Table.LOG, bytes(8), 1)[0]
     disk.write([DeleteRange(Table.LOG, key, key)])
-    with pytest.raises(CorruptLedgerError, match="entry 7 is missing"):
+    with pytest.raises(CorruptLogError, match="entry 0 is missing"):
         restart_server(cluster)
 
 

@@ -6,7 +6,10 @@ import shutil
 import signal
 import sqlite3
 import time
+import zlib
 from contextlib import closing
+
+import msgspec
 
 from ruvera.simulator.processes import kill_child, send_command, signal_child, start_child
 from tests.support.elections import HOST
@@ -89,7 +92,21 @@ class Server:
             shutil.copytree(directory.with_suffix(".backup"), directory)
 
     def read_log_rows(self):
-        return b"".join(self._query_database("SELECT value FROM log"))
+        """Return the stored records, concatenated, by the rules of docs/formats.md."""
+        rows = self._query_database("SELECT value FROM log ORDER BY key")
+        if not rows:
+            return b""
+        (_, salt, _, _), *blocks = map(msgspec.msgpack.decode, rows)
+        records = [record for block in blocks for record in block]
+        data, offset = (self.data_directory / "tally.log").read_bytes(), 8192
+        while data.startswith(salt, offset):
+            end = offset + 24 + int.from_bytes(data[offset + 20 : offset + 24])
+            if zlib.crc32(data[offset:end]) != int.from_bytes(data[end : end + 4]):
+                break
+            first_index, frame_records, _ = msgspec.msgpack.decode(data[offset + 24 : end])
+            records[first_index:] = frame_records
+            offset = (end + 4 + 4095) // 4096 * 4096
+        return b"".join(records)
 
     def list_evidence_clusters(self):
         """Return the IDs of the clusters whose draft and completion are both stored."""

@@ -93,7 +93,9 @@ def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeyp
 
 def test_replaced_entry_under_a_snapshot_stops_the_server(ledger):
     store = write_ledger(ledger.log, 20)
-    store.write_records(3, [LogRecord(0, *ledger.log[2])], lambda: None)
+    store.write_records(
+        3, [LogRecord(0, *ledger.log[2]), *store.read_records(4, 100)], lambda: None
+    )
     with pytest.raises(CorruptLedgerError, match="differ from those that a quorum signed"):
         restart_machine(store)
 

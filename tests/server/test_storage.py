@@ -38,9 +38,9 @@ def commit_operations(database, *operations):
 
 def test_random_operations_match_a_dictionary_after_reopening(tmp_path, database):
     rng = Random(1)
-    expected = {table: {} for table in Table}
+    expected = {table: {} for table in Table if table is not Table.LOG}
     for _ in range(300):
-        table, key = rng.choice(list(Table)), rng.randbytes(rng.randrange(3))
+        table, key = rng.choice(list(expected)), rng.randbytes(rng.randrange(3))
         if rng.random() < 0.9:
             expected[table][key] = rng.randbytes(rng.choice([0, 100, 30_000]))
             commit_operations(database, Put(table, key, expected[table][key]))
@@ -64,7 +64,7 @@ def set_commit_duration(monkeypatch, duration_s):
 
 def commit_megabytes(database, keys):
     for key in keys:
-        commit_operations(database, Put(Table.LOG, bytes([key]), bytes(2**20)))
+        commit_operations(database, Put(Table.METADATA, bytes([key]), bytes(2**20)))
 
 
 def get_checkpointed_megabytes(data_directory):
@@ -78,7 +78,7 @@ def test_slow_disk_defers_wal_checkpoints_until_it_is_fast(tmp_path, database, m
         set_commit_duration(monkeypatch, 0)
         commit_operations(database, DeleteRange(Table.METADATA, b"absent", b"absent"))
     assert get_checkpointed_megabytes(tmp_path) == 0
-    assert len(database.scan(Table.LOG, b"", 100)) == 10
+    assert len(database.scan(Table.METADATA, b"", 100)) == 10
     commit_megabytes(database, [10, 11])
     assert get_checkpointed_megabytes(tmp_path) == 12
 
@@ -112,7 +112,7 @@ def test_failed_checkpoint_raises_and_keeps_the_committed_rows(tmp_path, databas
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     database.close()
     with closing(Database(tmp_path, DIGEST)) as reopened_database:
-        assert len(reopened_database.scan(Table.LOG, b"", 100)) == 16
+        assert len(reopened_database.scan(Table.METADATA, b"", 100)) == 16
 
 
 def test_commits_use_full_synchronization_and_the_write_ahead_log(database):
@@ -175,8 +175,8 @@ def test_directory_of_another_election_is_refused_and_unlocked(tmp_path, databas
 
 def test_unknown_format_version_is_refused(tmp_path):
     with closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(InputError, match="format version 2"):
+        connection.execute("PRAGMA user_version = 3")
+    with pytest.raises(InputError, match="format version 3"):
         Database(tmp_path, DIGEST)
 
 
@@ -188,15 +188,15 @@ def test_file_that_is_not_a_database_is_reported_and_kept(tmp_path):
 
 
 def test_changed_byte_in_a_value_fails_the_checksum(tmp_path, database):
-    commit_operations(database, Put(Table.LOG, b"key", b"original value"))
+    commit_operations(database, Put(Table.METADATA, b"key", b"original value"))
     database.close()
     path = tmp_path / DATABASE_FILE_NAME
     path.write_bytes(path.read_bytes().replace(b"original value", b"original valuf"))
     with (
         closing(Database(tmp_path, DIGEST)) as reopened,
-        pytest.raises(StorageError, match="checksum mismatch in table log"),
+        pytest.raises(StorageError, match="checksum mismatch in table metadata"),
     ):
-        reopened.get(Table.LOG, b"key")
+        reopened.get(Table.METADATA, b"key")
 
 
 async def test_writes_during_a_commit_share_the_next_commit(database, storage, monkeypatch):
@@ -210,25 +210,25 @@ async def test_writes_during_a_commit_share_the_next_commit(database, storage, m
     monkeypatch.setattr(database, "commit", commit_when_allowed)
     durable_indexes = []
     for index in range(20):
-        operation = Put(Table.LOG, b"key", bytes([index]))
+        operation = Put(Table.METADATA, b"key", bytes([index]))
         storage.write([operation], partial(durable_indexes.append, index))
         await wait_until(commit_started.is_set)
         await asyncio.sleep(0)
-    assert (durable_indexes, storage.get(Table.LOG, b"key")) == ([], None)
+    assert (durable_indexes, storage.get(Table.METADATA, b"key")) == ([], None)
     commit_allowed.set()
     await wait_until(lambda: len(durable_indexes) == 20)
     assert durable_indexes == list(range(20))
-    assert (storage.commit_count, storage.get(Table.LOG, b"key")) == (2, bytes([19]))
+    assert (storage.commit_count, storage.get(Table.METADATA, b"key")) == (2, bytes([19]))
 
 
 async def test_callback_can_write_and_an_empty_write_is_a_barrier(storage):
     values = []
 
     def write_again():
-        storage.write([Put(Table.LOG, b"key", b"second")])
-        storage.write([], lambda: values.append(storage.get(Table.LOG, b"key")))
+        storage.write([Put(Table.METADATA, b"key", b"second")])
+        storage.write([], lambda: values.append(storage.get(Table.METADATA, b"key")))
 
-    storage.write([Put(Table.LOG, b"key", b"first")], write_again)
+    storage.write([Put(Table.METADATA, b"key", b"first")], write_again)
     await wait_until(lambda: values)
     assert values == [b"second"]
 

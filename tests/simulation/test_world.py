@@ -87,13 +87,13 @@ def test_crash_keeps_synced_writes_and_a_prefix_of_the_others() -> None:
     surviving_counts = set()
     for seed in range(40):
         world, program, _ = start_pair(seed)
-        program.storage.write([Put(Table.LOG, b"0", b"0")])
+        program.storage.write([Put(Table.METADATA, b"0", b"0")])
         world.run_for(1)
         for key in (b"1", b"2"):
-            program.storage.write([Put(Table.LOG, key, key)])
+            program.storage.write([Put(Table.METADATA, key, key)])
         world.hosts[0].crash()
         world.run_for(1)
-        values = world.hosts[0].disk.list_values(Table.LOG)
+        values = world.hosts[0].disk.list_values(Table.METADATA)
         assert values == [b"0", b"1", b"2"][: len(values)]
         surviving_counts.add(len(values))
     assert surviving_counts == {1, 2, 3}
@@ -101,11 +101,11 @@ def test_crash_keeps_synced_writes_and_a_prefix_of_the_others() -> None:
 
 def test_snapshot_is_unaffected_by_a_later_range_delete() -> None:
     disk = Disk()
-    disk.write([Put(Table.LOG, key, key) for key in (b"d", b"a", b"c", b"b")])
+    disk.write([Put(Table.METADATA, key, key) for key in (b"d", b"a", b"c", b"b")])
     snapshot = disk.create_snapshot()
-    disk.write([DeleteRange(Table.LOG, b"b", b"c")])
-    assert disk.scan(Table.LOG, b"", 9) == [(b"a", b"a"), (b"d", b"d")]
-    assert snapshot.scan(Table.LOG, b"b", 2) == [(b"b", b"b"), (b"c", b"c")]
+    disk.write([DeleteRange(Table.METADATA, b"b", b"c")])
+    assert disk.scan(Table.METADATA, b"", 9) == [(b"a", b"a"), (b"d", b"d")]
+    assert snapshot.scan(Table.METADATA, b"b", 2) == [(b"b", b"b"), (b"c", b"c")]
 
 
 def test_clock_offset_changes_only_the_wall_clock() -> None:

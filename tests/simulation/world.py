@@ -14,7 +14,6 @@ from __future__ import annotations
 
 import heapq
 import zlib
-from bisect import bisect_left, bisect_right, insort
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -24,8 +23,9 @@ from random import Random
 from typing import Any, Generic, TypeVar
 
 from ruvera.errors import VerificationError
-from ruvera.runtime import DeleteRange, MessageT, Put, Runtime, Storage, Table
+from ruvera.runtime import MessageT, Operation, Runtime, Storage, Table
 from ruvera.serialization import Decoder, Record, encode
+from tests.simulation.disk import Disk
 
 ProgramT = TypeVar("ProgramT")
 
@@ -50,51 +50,6 @@ class Conditions:
     max_fsync_s: float = 0.004
 
 
-class Disk:
-    """The durable content of a data directory. Its own `write` is synchronous."""
-
-    def __init__(self) -> None:
-        self._values: dict[Table, dict[bytes, bytes]] = {table: {} for table in Table}
-        self._sorted_keys: dict[Table, list[bytes]] = {table: [] for table in Table}
-
-    def get(self, table: Table, key: bytes) -> bytes | None:
-        return self._values[table].get(key)
-
-    def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
-        keys, values = self._sorted_keys[table], self._values[table]
-        start = bisect_left(keys, first_key)
-        return [(key, values[key]) for key in keys[start : start + limit]]
-
-    def write(
-        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
-    ) -> None:
-        for operation in operations:
-            keys, values = self._sorted_keys[operation.table], self._values[operation.table]
-            if isinstance(operation, Put):
-                if operation.key not in values:
-                    insort(keys, operation.key)
-                values[operation.key] = operation.value
-            else:
-                start = bisect_left(keys, operation.first_key)
-                end = bisect_right(keys, operation.last_key)
-                for key in keys[start:end]:
-                    del values[key]
-                del keys[start:end]
-        if on_durable is not None:
-            on_durable()
-
-    def list_values(self, table: Table) -> list[bytes]:
-        """Return every value of `table`, in key order."""
-        return [self._values[table][key] for key in self._sorted_keys[table]]
-
-    def create_snapshot(self) -> Disk:
-        """Return an independent copy."""
-        snapshot = Disk()
-        snapshot._values = {table: dict(values) for table, values in self._values.items()}
-        snapshot._sorted_keys = {table: list(keys) for table, keys in self._sorted_keys.items()}
-        return snapshot
-
-
 class SimulatedStorage:
     """One process's `Storage`, with group commit. Reads see only durable writes."""
 
@@ -102,7 +57,7 @@ class SimulatedStorage:
         self._runtime = runtime
         self._world = runtime.world
         self._disk = disk
-        self._unsynced: deque[tuple[tuple[Put | DeleteRange, ...], Callable[[], None] | None]]
+        self._unsynced: deque[tuple[tuple[Operation, ...], Callable[[], None] | None]]
         self._unsynced = deque()
         self.commit_count = 0
 
@@ -112,18 +67,25 @@ class SimulatedStorage:
     def scan(self, table: Table, first_key: bytes, limit: int) -> list[tuple[bytes, bytes]]:
         return self._disk.scan(table, first_key, limit)
 
+    def read_records(self, first_index: int, limit: int) -> list[bytes]:
+        return self._disk.read_records(first_index, limit)
+
+    def get_log_value(self, key: bytes) -> bytes | None:
+        return self._disk.get_log_value(key)
+
     def write(
-        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+        self, operations: Sequence[Operation], on_durable: Callable[[], None] | None = None
     ) -> None:
         self._unsynced.append((tuple(operations), on_durable))
         if len(self._unsynced) == 1:
             self._start_fsync()
 
     def lose_unsynced_writes(self) -> None:
-        """Model power loss: no unsynced write survives, or a random prefix of them does."""
+        """Model power loss: a random prefix of the unsynced writes may survive. The rest tears."""
         if self._unsynced and self._world.rng.random() < 0.3:
             for _ in range(self._world.rng.randint(1, len(self._unsynced))):
                 self._disk.write(self._unsynced.popleft()[0])
+        self._disk.lose_power([item for operations, _ in self._unsynced for item in operations])
         self._unsynced.clear()
 
     def _start_fsync(self) -> None:
@@ -134,9 +96,9 @@ class SimulatedStorage:
 
     def _finish_fsync(self, write_count: int) -> None:
         self.commit_count += 1
-        for _ in range(write_count):
-            operations, on_durable = self._unsynced.popleft()
-            self._disk.write(operations)
+        writes = [self._unsynced.popleft() for _ in range(write_count)]
+        self._disk.write([item for operations, _ in writes for item in operations])
+        for _, on_durable in writes:
             if on_durable is not None:
                 self._runtime.schedule(0.0, on_durable)
         if self._unsynced:
@@ -239,7 +201,7 @@ class Host(Generic[ProgramT]):
         self.world = world
         self.index = index
         self.region = region
-        self.disk = Disk()
+        self.disk = Disk(index)
         self.clock_offset_s = 0.0  # error of the wall clock; may change at any time
         self.clock_rate = 1.0  # rate of the monotonic clock; change it only while stopped
         self.extra_fsync_s = 0.0

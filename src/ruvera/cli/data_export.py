@@ -8,15 +8,16 @@ from tempfile import TemporaryDirectory
 
 import click
 
+from ruvera.archive.database import ArchivedStorage
 from ruvera.audit.data_export import UNCONFIRMED_DIRECTORY, DataExport
 from ruvera.cli.client_support import get_election_directory
-from ruvera.cli.election_format import select_format
+from ruvera.cli.election_format import is_archived, select_format
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import encode_json_document, lock_path, stage_directory, write_new_file
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import RESULT_FILE
 from ruvera.errors import InputError, RuveraError
-from ruvera.server.database import DATABASE_FILE_NAME, LOCK_FILE_NAME
+from ruvera.server.database import DATABASE_FILE_NAME, LOCK_FILE_NAME, LOG_FILE_NAME
 from ruvera.server.storage import BlockingStorage
 from ruvera.text.count_format import format_count
 
@@ -36,6 +37,7 @@ def export_data_directories(
         raise InputError("--output must be outside the data directories")
     roll = election_format.open_roll(get_election_directory())
     export, result = DataExport(election_format, manifest), None
+    storage_class = ArchivedStorage if is_archived(manifest) else BlockingStorage
     interrupt_on_termination()
     with stage_directory(output_directory) as directory, ExitStack() as stack:
         for path in data_directories:
@@ -43,7 +45,7 @@ def export_data_directories(
             _copy_database(path, copy_path)
             try:
                 export.add_storage(
-                    stack.enter_context(closing(BlockingStorage(copy_path, manifest.digest)))
+                    stack.enter_context(closing(storage_class(copy_path, manifest.digest)))
                 )
             except RuveraError as error:
                 # The advice after the semicolon is for the operator of a running server.
@@ -81,7 +83,7 @@ def export_data_directories(
 
 
 def _copy_database(data_directory: Path, copy_path: Path) -> None:
-    """Copy the database and its write-ahead log. Opening the original would rewrite both."""
+    """Copy the database and both logs. Opening the originals would rewrite them."""
 
     def refuse_running_server() -> None:
         raise InputError(f"data directory {data_directory} is in use; stop its server first")
@@ -90,6 +92,7 @@ def _copy_database(data_directory: Path, copy_path: Path) -> None:
         with suppress(FileNotFoundError):  # A backup may lack the lock file.
             stack.enter_context(lock_path(data_directory / LOCK_FILE_NAME, refuse_running_server))
         shutil.copyfile(data_directory / DATABASE_FILE_NAME, copy_path / DATABASE_FILE_NAME)
-        with suppress(FileNotFoundError):  # A clean stop leaves no such log.
-            log_name = f"{DATABASE_FILE_NAME}-wal"
-            shutil.copyfile(data_directory / log_name, copy_path / log_name)
+        # A clean stop leaves no write-ahead log, and earlier releases have no log file.
+        for name in (f"{DATABASE_FILE_NAME}-wal", LOG_FILE_NAME):
+            with suppress(FileNotFoundError):
+                shutil.copyfile(data_directory / name, copy_path / name)

@@ -10,7 +10,15 @@ from ruvera.consensus.messages import Lock, LogRecord, ProvedCommit
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
-from ruvera.runtime import DeleteRange, Put, Storage, Table
+from ruvera.runtime import (
+    DeleteRange,
+    Operation,
+    Put,
+    PutLogValue,
+    ReplaceRecords,
+    Storage,
+    Table,
+)
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Term, encode
 
 T = TypeVar("T")
@@ -88,7 +96,7 @@ def initialize_storage(
 
     With `is_late`, that start may have happened, so it needs all servers.
     """
-    if storage.get(Table.METADATA, _METADATA_KEY) is not None or storage.scan(Table.LOG, b"", 1):
+    if storage.get(Table.METADATA, _METADATA_KEY) is not None or storage.read_records(0, 1):
         raise InputError("the data directory is already initialized; it was left unchanged")
     metadata = Metadata(manifest.digest, term=0, has_data=True)
     rows = {_METADATA_KEY: metadata, _PROVENANCE_KEY: Provenance(is_initialized_late=is_late)}
@@ -102,7 +110,7 @@ class LedgerStore:
         self._storage = storage
         self._issued_write_count = 0
         self._durable_write_count = 0
-        self._operations: list[Put | DeleteRange] = []
+        self._operations: list[Operation] = []
         self._lock: StoredLock | None = None
         self._callbacks: deque[tuple[int, Callable[[], None]]] = deque()
         self._unissued_callbacks: list[Callable[[], None]] = []
@@ -121,7 +129,7 @@ class LedgerStore:
         """Issue the writes so far, with one fsync."""
         operations, self._operations = self._operations, []
         if self._lock is not None:
-            operations.append(_encode_row(Table.METADATA, _LOCK_KEY, self._lock))
+            operations.append(PutLogValue(_LOCK_KEY, encode(self._lock)))
             self._lock = None
         if operations:
             self._issued_write_count += 1
@@ -152,10 +160,10 @@ class LedgerStore:
         """Return the stored metadata, or that of an empty disk."""
         value = self._storage.get(Table.METADATA, _METADATA_KEY)
         if value is None:
-            if self._storage.scan(Table.LOG, b"", 1):
+            if self._storage.read_records(0, 1):
                 raise CorruptLedgerError("it has log records but no metadata")
             return Metadata(manifest.digest, term=0, has_data=False)
-        metadata = _decode_row(_METADATA_DECODER, _METADATA_KEY, value, "the metadata")
+        metadata = decode_row(_METADATA_DECODER, _METADATA_KEY, value, "the metadata")
         if metadata.manifest_digest != manifest.digest:
             raise LedgerError(
                 f"the data directory belongs to another election: its manifest digest is "
@@ -204,28 +212,23 @@ class LedgerStore:
 
     def read_records(self, first_index: int, limit: int) -> list[LogRecord]:
         """Return up to `limit` consecutive durable records from `first_index` on."""
-        records = []
-        rows = self._storage.scan(Table.LOG, _encode_index(first_index), limit)
-        for index, (key, value) in enumerate(rows, first_index):
-            if key != _encode_index(index):
-                raise CorruptLedgerError(f"entry {index} is missing")
-            records.append(_decode_row(_RECORD_DECODER, key, value, f"entry {index}"))
-        return records
+        values = self._storage.read_records(first_index, limit)
+        return [_decode_value(_RECORD_DECODER, value, "an entry") for value in values]
 
     def write_records(
         self, first_index: int, records: Sequence[LogRecord], on_durable: Callable[[], None]
     ) -> None:
-        """Store `records`, which are at least one, from `first_index` on."""
-        self._operations += _encode_records(first_index, records)
+        """Replace the records from `first_index` on with `records`."""
+        self._operations.append(ReplaceRecords(first_index, list(map(encode, records))))
         self._unissued_callbacks.append(on_durable)
 
     def truncate_records(self, size: int) -> None:
         """Delete every record from index `size` on."""
-        self._operations.append(DeleteRange(Table.LOG, _encode_index(size), b"\xff" * _INDEX_SIZE))
+        self._operations.append(ReplaceRecords(size))
 
     def read_lock(self) -> StoredLock | None:
         """Return the value of the last `write_lock`, or None."""
-        return self._read_row(_LOCK_DECODER, _LOCK_KEY, "the lock")
+        return self._read_log_value(_LOCK_DECODER, _LOCK_KEY, "the lock")
 
     def write_lock(self, lock: StoredLock) -> None:
         """Replace the stored lock."""
@@ -243,11 +246,12 @@ class LedgerStore:
 
     def read_latest_checkpoint(self) -> Checkpoint | None:
         """Return the checkpoint of the last `write_latest_checkpoint`, or None."""
-        return self._read_row(_CHECKPOINT_DECODER, _LATEST_CHECKPOINT_KEY, "the latest checkpoint")
+        key = _LATEST_CHECKPOINT_KEY
+        return self._read_log_value(_CHECKPOINT_DECODER, key, "the latest checkpoint")
 
     def write_latest_checkpoint(self, checkpoint: Checkpoint) -> None:
         """Replace the one stored checkpoint that has no sequence number."""
-        self._operations.append(_encode_row(Table.METADATA, _LATEST_CHECKPOINT_KEY, checkpoint))
+        self._operations.append(PutLogValue(_LATEST_CHECKPOINT_KEY, encode(checkpoint)))
 
     def truncate_checkpoints(self, size: int) -> None:
         """Delete the latest checkpoint, and each one of over `size` entries. Only a mirror may."""
@@ -257,7 +261,7 @@ class LedgerStore:
         first_key = _CHECKPOINT_PREFIX + _encode_index(count)
         self._operations += [
             DeleteRange(Table.METADATA, first_key, _CHECKPOINT_PREFIX + b"\xff" * _INDEX_SIZE),
-            DeleteRange(Table.METADATA, _LATEST_CHECKPOINT_KEY, _LATEST_CHECKPOINT_KEY),
+            PutLogValue(_LATEST_CHECKPOINT_KEY, b""),
         ]
 
     def read_snapshot(self) -> tuple[int, bytes]:
@@ -271,7 +275,11 @@ class LedgerStore:
 
     def _read_row(self, decoder: Decoder[T], key: bytes, description: str) -> T | None:
         value = self._storage.get(Table.METADATA, key)
-        return None if value is None else _decode_row(decoder, key, value, description)
+        return None if value is None else decode_row(decoder, key, value, description)
+
+    def _read_log_value(self, decoder: Decoder[T], key: bytes, description: str) -> T | None:
+        value = self._storage.get_log_value(key)
+        return _decode_value(decoder, value, description) if value else None
 
     def _handle_durable_write(self) -> None:
         self._durable_write_count += 1
@@ -292,21 +300,18 @@ def _encode_row(table: Table, key: bytes, value: Record | None) -> Put:
     return Put(table, key, _compute_checksum(key, body) + body)
 
 
-def _encode_records(first_index: int, records: Sequence[LogRecord]) -> list[Put]:
-    table = Table.LOG
-    return [
-        _encode_row(table, _encode_index(index), record)
-        for index, record in enumerate(records, first_index)
-    ]
-
-
-def _decode_row(decoder: Decoder[T], key: bytes, value: bytes, description: str) -> T:
+def decode_row(decoder: Decoder[T], key: bytes, value: bytes, description: str) -> T:
+    """Return the content of the ledger's row `key`, or raise LedgerError."""
     body = value[_CHECKSUM_SIZE:]
     if not body or value[:_CHECKSUM_SIZE] != _compute_checksum(key, body):
         raise CorruptLedgerError(f"{description} fails its checksum")
     if body[0] != STORE_VERSION:
         raise LedgerError(f"unsupported ledger storage version {body[0]}; expected {STORE_VERSION}")
+    return _decode_value(decoder, body[1:], description)
+
+
+def _decode_value(decoder: Decoder[T], value: bytes, description: str) -> T:
     try:
-        return decoder.decode(body[1:])
+        return decoder.decode(value)
     except VerificationError as error:
         raise CorruptLedgerError(f"{description}: {error}") from error

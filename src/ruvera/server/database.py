@@ -1,7 +1,8 @@
-"""The SQLite file of a data directory: schema, lock, checksums and error messages."""
+"""A data directory: its lock, its SQLite file, its log and their error messages."""
 
 import fcntl
 import logging
+import os
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
@@ -13,13 +14,19 @@ from time import monotonic
 
 from ruvera.election.files import create_directory
 from ruvera.errors import InputError, RuveraError
-from ruvera.runtime import DeleteRange, EraseRange, Put, Table
+from ruvera.runtime import DeleteRange, EraseRange, Operation, Put, Table
+from ruvera.server.log_file import CorruptLogError, LogFile
+from ruvera.server.log_storage import LogStorage
+from ruvera.server.synced_file import DiskFile
 
 logger = logging.getLogger(__name__)
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 DATABASE_FILE_NAME = "tally.sqlite"
+LOG_FILE_NAME = "tally.log"
 LOCK_FILE_NAME = "lock"
+# A compaction stages up to this many bytes on the event loop.
+LOG_FILE_BYTES = 2 * 2**20
 # A WAL checkpoint takes three more fsyncs, which the ledger takes for a stall on a slow disk. After
 # a slow commit, the WAL therefore grows to 256 MiB instead of 4 MB.
 SLOW_COMMIT_S = 0.75
@@ -41,6 +48,8 @@ class Database:
     only committed data, and can read while `commit` runs on another thread.
     """
 
+    format_version = FORMAT_VERSION
+
     def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
         self._directory = data_directory
         self._wal_path = data_directory / f"{DATABASE_FILE_NAME}-wal"
@@ -53,6 +62,7 @@ class Database:
             self._check_format(manifest_digest)
             self._reader = self._connect(resources)
             self._reader.execute("PRAGMA query_only = ON")
+            self._open_log(resources)
             self._resources = resources.pop_all()
 
     def close(self) -> None:
@@ -68,11 +78,21 @@ class Database:
         """Return up to `limit` committed (key, value) pairs from `first_key` on, in key order."""
         return self._select_rows(table, "key >= ? ORDER BY key LIMIT ?", (first_key, limit))
 
-    def stage(self, operations: Iterable[Put | DeleteRange]) -> None:
-        """Begin a transaction and apply `operations` to SQLite's page cache."""
+    def read_records(self, first_index: int, limit: int) -> list[bytes]:
+        """Return up to `limit` records of the log from `first_index` on."""
         with self._translate_errors():
-            self._writer.execute("BEGIN IMMEDIATE")
-            for (kind, table), items in groupby(operations, _get_statement_key):
+            return self._log.read_records(first_index, limit)
+
+    def get_log_value(self, key: bytes) -> bytes | None:
+        """Return the log value of `key`, or None."""
+        return self._log.get_value(key)
+
+    def stage(self, operations: Iterable[Operation]) -> None:
+        """Begin a transaction and apply `operations` in memory."""
+        with self._translate_errors():
+            if rows := self._log.stage(operations):
+                self._writer.execute("BEGIN IMMEDIATE")
+            for (kind, table), items in groupby(rows, _get_statement_key):
                 self._has_erased_values_in_wal |= kind is EraseRange
                 if kind is Put:
                     statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
@@ -85,17 +105,25 @@ class Database:
         with self._translate_errors():
             started_s = monotonic()
             self._writer.commit()
+            has_changed_rows = self._writer.total_changes != self._change_count
+            self._change_count = self._writer.total_changes
             # A transaction without changes takes no fsync.
-            if self._writer.total_changes != self._change_count:
-                self._change_count = self._writer.total_changes
+            if self._log.commit() or has_changed_rows:
                 is_slow = monotonic() - started_s > SLOW_COMMIT_S
-                if self._wal_path.stat().st_size > self._wal_page_limit * _PAGE_BYTES:
+                wal_limit_bytes = self._wal_page_limit * _PAGE_BYTES
+                if has_changed_rows and self._wal_path.stat().st_size > wal_limit_bytes:
                     self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
                 self._wal_page_limit = SLOW_DISK_WAL_PAGE_LIMIT if is_slow else WAL_PAGE_LIMIT
             if self._has_erased_values_in_wal:
                 # Any other checkpoint leaves old frames in the file. A reader can block this one.
                 [(is_busy, _, _)] = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
                 self._has_erased_values_in_wal = bool(is_busy)
+
+    def _open_log(self, resources: ExitStack) -> None:
+        file = resources.enter_context(closing(DiskFile(self._directory / LOG_FILE_NAME)))
+        self._log = LogStorage(LogFile(file, LOG_FILE_BYTES), self.scan, os.urandom)
+        self.stage([])
+        self.commit()
 
     def _acquire_lock(self, resources: ExitStack) -> None:
         lock_file = resources.enter_context((self._directory / LOCK_FILE_NAME).open("ab"))
@@ -114,10 +142,10 @@ class Database:
 
     def _check_format(self, manifest_digest: bytes) -> None:
         (version,) = self._writer.execute("PRAGMA user_version").fetchone()
-        if version not in (0, FORMAT_VERSION):
+        if version not in (0, self.format_version):
             raise InputError(
                 f"data directory {self._directory} has format version {version}; "
-                f"this release reads version {FORMAT_VERSION}. A later release wrote it, "
+                f"this election needs version {self.format_version}. Another release wrote it, "
                 "or it is corrupt"
             )
         # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
@@ -182,7 +210,9 @@ class Database:
             raise
         except UnicodeDecodeError as error:  # SQLite's message quotes the damaged schema.
             raise self._build_corruption_error("its schema is not valid UTF-8") from error
-        except sqlite3.DatabaseError as error:
+        except CorruptLogError as error:
+            raise self._build_corruption_error(str(error)) from error
+        except (sqlite3.DatabaseError, OSError) as error:
             error_name = getattr(error, "sqlite_errorname", "")
             if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
                 raise self._build_corruption_error(str(error)) from error

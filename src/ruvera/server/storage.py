@@ -1,4 +1,4 @@
-"""The Storage interface on SQLite, with group commit."""
+"""The Storage interface on a data directory, with group commit."""
 
 import asyncio
 from collections.abc import Callable, Iterator, Sequence
@@ -9,7 +9,7 @@ from threading import Thread
 
 from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
-from ruvera.runtime import DeleteRange, Put, Table
+from ruvera.runtime import DeleteRange, Operation, ReplaceRecords, Table
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
 
@@ -19,8 +19,8 @@ MAX_PENDING_BYTES = 256 * 2**20
 class GroupCommitStorage:
     """Commits all writes that arrive during one fsync in the next transaction.
 
-    Statements run on the event loop and only COMMIT runs on the worker thread, which therefore
-    acquires the GIL once per transaction instead of once per statement.
+    Statements run on the event loop and only the disk's I/O runs on the worker thread, which
+    therefore does not acquire the GIL for each statement.
     """
 
     def __init__(self, database: Database) -> None:
@@ -31,7 +31,7 @@ class GroupCommitStorage:
         self._staged: SimpleQueue[list[Callable[[], None]] | None] = SimpleQueue()
         self._worker = Thread(target=self._run_worker, name="commit", daemon=True)
         self._worker.start()
-        self._operations: list[Put | DeleteRange] = []
+        self._operations: list[Operation] = []
         self._callbacks: list[Callable[[], None]] = []
         self._pending_bytes = 0
         self._is_committing = False
@@ -45,14 +45,22 @@ class GroupCommitStorage:
         """Return up to `limit` durable (key, value) pairs from `first_key` on, in key order."""
         return call_or_abort(self._database.scan, table, first_key, limit)
 
+    def read_records(self, first_index: int, limit: int) -> list[bytes]:
+        """Return up to `limit` records of the log from `first_index` on."""
+        return call_or_abort(self._database.read_records, first_index, limit)
+
+    def get_log_value(self, key: bytes) -> bytes | None:
+        """Return the log value of `key`, or None."""
+        return self._database.get_log_value(key)
+
     def write(
-        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+        self, operations: Sequence[Operation], on_durable: Callable[[], None] | None = None
     ) -> None:
         """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
         self._operations.extend(operations)
         if on_durable is not None:
             self._callbacks.append(on_durable)
-        self._pending_bytes += sum([len(item.value) for item in operations if type(item) is Put])
+        self._pending_bytes += sum(map(_count_bytes, operations))
         if self._pending_bytes > MAX_PENDING_BYTES:
             abort_process(
                 StorageError(f"the disk has stalled with over {MAX_PENDING_BYTES} bytes unwritten")
@@ -97,7 +105,7 @@ class BlockingStorage(Database):
     commit_count = 0
 
     def write(
-        self, operations: Sequence[Put | DeleteRange], on_durable: Callable[[], None] | None = None
+        self, operations: Sequence[Operation], on_durable: Callable[[], None] | None = None
     ) -> None:
         self.stage(operations)
         self.commit()
@@ -122,3 +130,9 @@ def initialize_data_directory(
     """Prepare `data_directory` for the first start of the election in `manifest`."""
     with closing(BlockingStorage(data_directory, manifest.digest)) as storage:
         initialize_storage(storage, manifest, is_late=is_late)
+
+
+def _count_bytes(operation: Operation) -> int:
+    if isinstance(operation, ReplaceRecords):
+        return sum(map(len, operation.records))
+    return 0 if isinstance(operation, DeleteRange) else len(operation.value)

@@ -9,7 +9,7 @@ from contextlib import closing
 from pathlib import Path
 from random import Random
 
-from ruvera.server.database import DATABASE_FILE_NAME
+from ruvera.server.database import DATABASE_FILE_NAME, LOG_FILE_NAME
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import Monitor
 from ruvera.simulator.report import InjectedFault
@@ -140,10 +140,14 @@ class FaultInjector:
 
 
 def _copy_database(data_directory: Path, snapshot_directory: Path) -> None:
-    """Copy with SQLite's online backup, which is consistent and does not pause the server."""
+    """Copy with SQLite's online backup, which is consistent and does not pause the server.
+
+    The log file comes first: a database that is older than it counts as corrupt.
+    """
     snapshot_directory.mkdir(parents=True)
     source_path = (data_directory / DATABASE_FILE_NAME).resolve()
-    if source_path.exists():
+    if (log_path := data_directory / LOG_FILE_NAME).exists():
+        shutil.copyfile(log_path, snapshot_directory / LOG_FILE_NAME)
         with (
             closing(sqlite3.connect(f"{source_path.as_uri()}?mode=ro", uri=True)) as source,
             closing(sqlite3.connect(snapshot_directory / DATABASE_FILE_NAME)) as target,
