@@ -27,9 +27,12 @@ from ruvera.node.gateway.session import Session
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import compute_draft_digest, decode_evidence, verify_evidence
 from ruvera.protocol.join import sign_header
+from ruvera.runtime import PutLogValue, ReplaceRecords
 from ruvera.serialization import Decoder, encode
+from ruvera.server.log_file import PAGE_BYTES, CorruptLogError
 from ruvera.server.peer_connection import LENGTH_PREFIX, PeerConnection
 from tests.fuzz.mutation import mutate_bytes, mutate_input
+from tests.simulation.disk import Disk, MemoryFile
 from tests.simulation.election import SimulatedElection
 from tests.support.clusters import (
     LocalVoter,
@@ -251,6 +254,24 @@ def fuzz_records(rng: Random) -> Iterator[None]:
             yield
 
 
+def fuzz_log_files(rng: Random) -> Iterator[None]:
+    """Recover a mutated log file, and a mutated frame that has a valid checksum."""
+    records = [rng.randbytes(100), rng.randbytes(5000), b""]
+    while True:
+        disk = Disk()
+        for index, record in enumerate(records):
+            disk.write([ReplaceRecords(index, [record]), PutLogValue(b"lock", record)])
+        data, start = disk.log_file.read(), rng.randrange(6) * PAGE_BYTES
+        page = mutate_bytes(data[start : start + 64], rng)
+        mutated_file = MemoryFile(data[:start] + page + data[start + len(page) :])
+        with suppress(CorruptLogError):
+            assert disk.create_snapshot(mutated_file).read_records(0, 10) == records
+        disk._log._file.append_frame(mutate_input(encode((2, records, {b"lock": b""})), rng))
+        with suppress(CorruptLogError):
+            disk.create_snapshot().read_records(0, 10)
+        yield
+
+
 TARGETS = {
     "server-frames": fuzz_server_frames,
     "device-frames": fuzz_device_frames,
@@ -259,4 +280,5 @@ TARGETS = {
     "evidence": fuzz_evidence,
     "voter-inputs": fuzz_voter_inputs,
     "records": fuzz_records,
+    "log-files": fuzz_log_files,
 }

@@ -100,12 +100,12 @@ class Disk:
         values = [self._values[table][key] for key in self._sorted_keys[table]]
         return [*values, self.log_file.read()] if table is Table.LOG else values
 
-    def create_snapshot(self) -> Disk:
-        """Return an independent copy."""
+    def create_snapshot(self, log_file: MemoryFile | None = None) -> Disk:
+        """Return an independent copy, optionally with another `log_file`."""
         snapshot = Disk(self._rng.getrandbits(64))
         snapshot._values = {table: dict(values) for table, values in self._values.items()}
         snapshot._sorted_keys = {table: list(keys) for table, keys in self._sorted_keys.items()}
-        snapshot.open_log(MemoryFile(self.log_file.data))
+        snapshot.open_log(log_file or MemoryFile(self.log_file.data))
         return snapshot
 
     def _write_rows(self, rows: Iterable[Put | DeleteRange]) -> None:
