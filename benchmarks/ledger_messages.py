@@ -20,7 +20,7 @@ import click
 
 from benchmarks.virtual_replay import REGION_ROUND_TRIPS_MS
 from ruvera.serialization import Record, encode
-from tests.simulation.world import Disk
+from tests.simulation.harness.world import Disk
 from tests.support.replicas import Server, start_cluster
 
 DURATION_S = 6.0

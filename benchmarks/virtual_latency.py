@@ -47,7 +47,7 @@ from ruvera.election.entries import (
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.simulator.workload import TraceRow, read_trace
-from tests.simulation.event_loop import VirtualEventLoop
+from tests.simulation.harness.event_loop import VirtualEventLoop
 
 RESERVE_SIZE = 12
 RESERVE_ARRIVAL_S = -8.0

@@ -31,10 +31,10 @@ from ruvera.simulator.behaviors import DEVICE_CLASSES
 from ruvera.simulator.device_runner import run_until_departure
 from ruvera.simulator.election_setup import DEFAULT_TRUSTEE_COUNT
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
-from tests.simulation.device_socket import DeviceSocket, Frame
-from tests.simulation.election import SimulatedDevice, step_wall_clocks
-from tests.simulation.trustees import SimulatedTrustee
-from tests.simulation.world import START_WALL_TIME_S, Conditions, Host, World
+from tests.simulation.harness.device_socket import DeviceSocket, Frame
+from tests.simulation.harness.election import SimulatedDevice, step_wall_clocks
+from tests.simulation.harness.trustees import SimulatedTrustee
+from tests.simulation.harness.world import START_WALL_TIME_S, Conditions, Host, World
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
 

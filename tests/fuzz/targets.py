@@ -32,8 +32,8 @@ from ruvera.serialization import Decoder, encode
 from ruvera.server.log_file import PAGE_BYTES, CorruptLogError
 from ruvera.server.peer_connection import LENGTH_PREFIX, PeerConnection
 from tests.fuzz.mutation import mutate_bytes, mutate_input
-from tests.simulation.disk import Disk, MemoryFile
-from tests.simulation.election import SimulatedElection
+from tests.simulation.harness.disk import Disk, MemoryFile
+from tests.simulation.harness.election import SimulatedElection
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,

@@ -8,7 +8,7 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore
 from ruvera.election import entries
 from ruvera.ledger.machine import ElectionMachine
-from tests.simulation.world import Disk
+from tests.simulation.harness.world import Disk
 from tests.support.elections import create_test_election
 from tests.support.ledgers import (
     build_complete_ledger,

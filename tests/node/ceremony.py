@@ -12,7 +12,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.mirror_service import MirrorService
-from tests.simulation.world import START_WALL_TIME_S, World
+from tests.simulation.harness.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
 from tests.support.ledgers import add_signature, attest_subtotal, create_resumption, create_subtotal

@@ -7,7 +7,7 @@ import pytest
 from ruvera.ledger.state import Phase
 from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S
 from tests.node.ceremony import Ceremony
-from tests.simulation.world import START_WALL_TIME_S
+from tests.simulation.harness.world import START_WALL_TIME_S
 
 OPEN_S, CLOSE_S, GRACE_S = 20, 330, 40
 SAMPLE_INTERVAL_S = 0.5

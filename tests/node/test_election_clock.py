@@ -20,8 +20,8 @@ from ruvera.node.lifecycle.ticker import Ticker
 from ruvera.protocol.frames import Period
 from ruvera.serialization import Decoder, encode
 from tests.node.ceremony import Ceremony
-from tests.simulation.election import SimulatedElection
-from tests.simulation.world import START_WALL_TIME_S
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.world import START_WALL_TIME_S
 from tests.support.elections import OFFICER_KEY
 
 OPEN_S, CLOSE_S, GRACE_S = 20, 60, 60

@@ -9,10 +9,10 @@ from ruvera.election.entries import ClusterOpened
 from ruvera.errors import VerificationError
 from ruvera.node.evidence.store import verify_cluster_draft
 from ruvera.protocol.evidence import decode_evidence, verify_evidence
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.mirrors import SimulatedMirror
-from tests.simulation.operators import Operators
-from tests.simulation.scenarios import recover_from_backups
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.mirrors import SimulatedMirror
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.scenarios import recover_from_backups
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import ELECTION_ID
 from tests.support.evidence_store import (

@@ -18,10 +18,10 @@ from ruvera.node.evidence.repair import RESCAN_DELAY_S
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.lobby import placement
 from ruvera.node.probes import RegionReply
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.observers import record_messages
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.observers import record_messages
 from tests.support.evidence_store import (
     CLUSTER_ID,
     fetch_evidence,

@@ -10,8 +10,8 @@ from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.runtime import Put, Table
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.support.evidence_store import (
     DELETE_ALL_EVIDENCE,
     REPAIR_TIME_S,

@@ -7,8 +7,8 @@ import pytest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.protocol.evidence import VerifiedDraft
 from ruvera.serialization import Record
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 
 
 @pytest.mark.parametrize(("is_attestation_lost", "expected_count"), [(False, 2), (True, 3)])

@@ -16,8 +16,8 @@ from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import Put, Table
 from ruvera.serialization import encode
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.support.amendments import sign_next_amendment
 from tests.support.evidence_store import (
     CLUSTER_ID,

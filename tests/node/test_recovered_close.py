@@ -9,7 +9,7 @@ from ruvera.election.entries import GraceStarted
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from tests.node.ceremony import Ceremony
-from tests.simulation.mirrors import SimulatedMirror
+from tests.simulation.harness.mirrors import SimulatedMirror
 
 SERVER_COUNT, QUORUM = 8, 5
 FIRST_COUNTS, FINAL_COUNTS = (7, 3), (7, 13)

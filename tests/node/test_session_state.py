@@ -5,8 +5,8 @@ import pytest
 from ruvera.errors import InvariantError
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_state import TRANSITIONS, State, verify_transition
-from tests.simulation.election import SimulatedElection
-from tests.simulation.gateways import RawDevice, create_open
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.gateways import RawDevice, create_open
 
 
 def test_every_state_is_reachable_and_can_close():

@@ -13,7 +13,7 @@ from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.statements import StatementBatch
 from ruvera.node.submission import sign_entry
 from tests.node.ceremony import Ceremony
-from tests.simulation.world import START_WALL_TIME_S
+from tests.simulation.harness.world import START_WALL_TIME_S
 from tests.support.ledgers import add_statements
 
 TOLERANCE_S = 4

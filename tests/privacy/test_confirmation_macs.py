@@ -10,8 +10,8 @@ from ruvera.protocol.confirmation_macs import MAC_SIZE, authenticate_signers, ge
 from ruvera.protocol.evidence import verify_draft
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
-from tests.simulation.election import SimulatedElection
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.scenarios import assert_counted
 from tests.support.clusters import ScriptedCluster, attach_permits
 from tests.support.elections import ELECTION_ID
 

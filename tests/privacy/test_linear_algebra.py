@@ -9,7 +9,7 @@ from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol import frames
 from ruvera.protocol.member import Member
 from tests.privacy.adversary import Adversary, solve_ballots
-from tests.simulation.election import SimulatedElection
+from tests.simulation.harness.election import SimulatedElection
 from tests.support.clusters import ScriptedCluster, create_open_ledger, start_voters
 
 

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from ruvera.errors import InvariantError
 from ruvera.runtime import DeleteRange, Put, PutLogValue, ReplaceRecords, Table
 from ruvera.server.log_file import FIRST_FRAME_OFFSET, PAGE_BYTES, CorruptLogError
-from tests.simulation.disk import Disk, MemoryFile
+from tests.simulation.harness.disk import Disk, MemoryFile
 
 ROUND_COUNT = 3
 RECORDS = [bytes([index + 1]) * 100 for index in range(ROUND_COUNT)]

@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.ledger.state import ElectionState
 from ruvera.server.status import StatusBuilder
-from tests.simulation.election import SimulatedElection
+from tests.simulation.harness.election import SimulatedElection
 
 
 @pytest.fixture

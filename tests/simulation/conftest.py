@@ -6,9 +6,9 @@ from collections.abc import Iterator
 import pytest
 
 from ruvera.node.lobby.traffic import ROSTER_SIZE
-from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.election import SimulatedElection
-from tests.simulation.standing_election import StandingElection
+from tests.simulation.harness.device_network import DeviceNetwork
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.standing_election import StandingElection
 
 # The grace is most of a finished election's CPU time.
 SHORT_GRACE_S = 30

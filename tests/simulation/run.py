@@ -20,14 +20,19 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from ruvera.consensus import log
-from tests.simulation import random_attacks, random_election, random_standing, sparse_election
-from tests.simulation.election import SimulatedElection
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.mirrors import check_mirror
-from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.planted_standing_bugs import PLANTED_STANDING_BUGS
-from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
-from tests.simulation.tracing import enable_tracing
+from tests.simulation.harness import (
+    random_attacks,
+    random_election,
+    random_standing,
+    sparse_election,
+)
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.mirrors import check_mirror
+from tests.simulation.harness.planted_bugs import PLANTED_BUGS
+from tests.simulation.harness.planted_standing_bugs import PLANTED_STANDING_BUGS
+from tests.simulation.harness.planted_trust_bugs import PLANTED_TRUST_BUGS
+from tests.simulation.harness.tracing import enable_tracing
 from tests.support.questions import BALLOTS
 
 ALL_BUGS = PLANTED_BUGS | PLANTED_STANDING_BUGS | PLANTED_TRUST_BUGS

@@ -5,7 +5,7 @@ import pytest
 from ruvera.election.deposit_entries import compute_abandonment_digest
 from ruvera.ledger.state import Phase
 from ruvera.node.deposits.abandonment import MIN_STALL_S, record_abandonment_consent
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.violations import ViolationError
 from tests.support.elections import OFFICER_KEY
 
 DEPOSIT_COUNT = 11

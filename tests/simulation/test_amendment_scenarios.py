@@ -4,9 +4,9 @@ import pytest
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.protocol.outcome import Outcome
-from tests.simulation.election import RESERVE_SIZE, SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts_or_deposits
-from tests.simulation.scenarios import NEW_PUBLIC_KEY, submit_amendment
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.harness.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 @pytest.mark.parametrize(

@@ -7,10 +7,10 @@ from ruvera.election.limits import MAX_RESERVATION_COUNT
 from ruvera.protocol.device import Device
 from ruvera.protocol.outcome import Outcome
 from ruvera.simulator.behaviors import DEVICE_CLASSES
-from tests.simulation.election import SimulatedElection
-from tests.simulation.observers import list_entries
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted
 
 
 class InvalidDealer(Device):

@@ -9,16 +9,16 @@ from ruvera.protocol.frames import ClusterReply, Complaint, Proposal
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record, encode
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import RESERVE_SIZE, SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.gateways import limit_capacity
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.gateways import limit_capacity
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted
 
 
 @pytest.fixture

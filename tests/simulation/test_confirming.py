@@ -4,8 +4,8 @@ import pytest
 
 from ruvera.protocol.device import Device
 from ruvera.simulator.behaviors import DEVICE_CLASSES, BadPartialSumDevice
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts_or_deposits,
 )

@@ -6,8 +6,8 @@ from ruvera.node.connectivity import CONTACT_LIFETIME_S
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.probes import RegionProbe
 from ruvera.protocol import frames
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import record_frames, record_messages
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import record_frames, record_messages
 
 pytestmark = pytest.mark.parametrize("server_count", [8])
 

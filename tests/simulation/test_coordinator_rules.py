@@ -18,14 +18,14 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.serialization import encode
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import (
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import (
     list_entries,
     list_roster_sizes,
     record_frames,
     record_messages,
 )
-from tests.simulation.scenarios import (
+from tests.simulation.harness.scenarios import (
     BEFORE_CONFIRM,
     BEFORE_DEAL,
     BEFORE_RELEASE,

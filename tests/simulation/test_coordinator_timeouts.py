@@ -19,8 +19,8 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.serialization import encode
-from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.scenarios import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.scenarios import BEFORE_CONFIRM, BEFORE_DEAL, wait_for_cluster
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),

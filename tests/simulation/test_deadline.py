@@ -3,8 +3,8 @@
 import pytest
 
 from ruvera.protocol.outcome import Outcome
-from tests.simulation.election import RESERVE_SIZE, SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
 
 GRACE_S = 40
 

@@ -7,8 +7,8 @@ from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import encode_entry
 from ruvera.ledger.decisions import compute_cancellation_root
 from ruvera.ledger.state import Phase
-from tests.simulation.standing_election import StandingElection
-from tests.simulation.trust_monitor import TrustMonitor
+from tests.simulation.harness.standing_election import StandingElection
+from tests.simulation.harness.trust_monitor import TrustMonitor
 from tests.support.decisions import (
     REASON,
     create_approvals,

@@ -30,9 +30,9 @@ from ruvera.node.gateway import cast_deposits
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
-from tests.simulation.final_checks import finish_election
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.observers import list_entries, record_messages
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.elections import OFFICER_KEY
 from tests.support.ledgers import create_resumption

@@ -4,8 +4,8 @@ import pytest
 
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol import frames
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
 
 MALICIOUS_SERVER = 3
 

@@ -8,13 +8,17 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.node.routing import Envelope
 from ruvera.protocol.frames import Counted, RetryAfter
 from ruvera.serialization import encode
-from tests.simulation.attack_scenarios import GRACE_S, ScriptedElection, falsify_rounds
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.scenarios import assert_counted, recover_from_backups, submit_amendment
+from tests.simulation.harness.attack_scenarios import GRACE_S, ScriptedElection, falsify_rounds
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.scenarios import (
+    assert_counted,
+    recover_from_backups,
+    submit_amendment,
+)
 
 MALICIOUS_SERVER = 0
 

@@ -7,7 +7,7 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_entries import SetConfirmed, SetRestored
 from ruvera.election.entries import SubtotalCommitted, encode_entry
 from ruvera.ledger.deposits import UncountedReason
-from tests.simulation.observers import list_entries
+from tests.simulation.harness.observers import list_entries
 from tests.support.amendments import sign_next_amendment
 from tests.support.ledgers import create_resumption
 

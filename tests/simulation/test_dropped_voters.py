@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.scenarios import assert_counted, recover_from_backups
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.scenarios import assert_counted, recover_from_backups
 
 
 @pytest.fixture

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.simulation.final_checks import wait_for_receipts_or_deposits
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.harness.scenarios import assert_counted
 
 
 @pytest.mark.parametrize("fault_delay_s", [0, 0.5, 1, 1.5, 2, 2.5, 3, 3.5])

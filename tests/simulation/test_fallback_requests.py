@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.simulation import election as election_module
-from tests.simulation.standing_election import StandingElection
+from tests.simulation.harness import election as election_module
+from tests.simulation.harness.standing_election import StandingElection
 
 VOTER_COUNT = 12
 

@@ -6,7 +6,7 @@ from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from ruvera.node.lifecycle.leader_monitor import INTERVAL_S
 from ruvera.node.lifecycle.majority_time import TimeReply
 from ruvera.node.timing import FAILURE_DETECTION_S
-from tests.simulation.attack_scenarios import (
+from tests.simulation.harness.attack_scenarios import (
     FIRST_LEADER,
     GRACE_S,
     ScriptedElection,

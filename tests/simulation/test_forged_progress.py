@@ -10,9 +10,9 @@ from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import DissolveRequest, Hello, Progress, Proposal, decode_server_frame
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import record_frames, record_messages
-from tests.simulation.scenarios import (
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import record_frames, record_messages
+from tests.simulation.harness.scenarios import (
     assert_counted,
     deliver_only_some_certificates,
     wait_for_cluster,

@@ -19,15 +19,15 @@ from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Period, RefusalReason, WaitReason
 from ruvera.serialization import encode
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.gateways import RawDevice, create_open, limit_capacity
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted, select_follower
+from tests.simulation.harness.gateways import RawDevice, create_open, limit_capacity
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted, select_follower
 
 
 def record_frames(election, frame_type):

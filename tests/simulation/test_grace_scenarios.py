@@ -4,15 +4,15 @@ import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.outcome import Outcome
-from tests.simulation.election import RESERVE_SIZE
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import RESERVE_SIZE
+from tests.simulation.harness.final_checks import (
     check_grace,
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.gateways import limit_capacity, restrict_gateways
-from tests.simulation.outages import end_outage, start_outage
+from tests.simulation.harness.gateways import limit_capacity, restrict_gateways
+from tests.simulation.harness.outages import end_outage, start_outage
 
 
 @pytest.fixture

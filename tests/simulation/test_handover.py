@@ -9,7 +9,7 @@ from ruvera.node.lobby.messages import SubmitTickets, Ticket
 from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode
 from ruvera.server.peer_connection import MAX_PEER_FRAME_BYTES
-from tests.simulation.scenarios import get_root
+from tests.simulation.harness.scenarios import get_root
 from tests.support.questions import LARGEST, YES_NO
 
 

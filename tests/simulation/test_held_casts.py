@@ -5,10 +5,10 @@ from msgspec.structs import replace
 from ruvera.election.amendments import AmendmentKind
 from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.protocol.frames import Counted, RetryAfter, Waiting
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open, limit_capacity
-from tests.simulation.scenarios import NEW_PUBLIC_KEY, submit_amendment
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open, limit_capacity
+from tests.simulation.harness.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets, Ticket
 from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
 from ruvera.protocol.join import sign_header
-from tests.simulation.final_checks import wait_for_receipts_or_deposits
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.observers import record_messages
+from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.observers import record_messages
 from tests.support.elections import ELECTION_ID
 
 MALICIOUS_SERVER = 3

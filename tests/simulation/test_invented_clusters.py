@@ -8,11 +8,11 @@ from ruvera.node.coordinator.messages import RosterCopy
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import Complaint, Release
 from ruvera.protocol.member import Member
-from tests.simulation.attack_scenarios import reserve_joins
-from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_entries
-from tests.simulation.scenarios import (
+from tests.simulation.harness.attack_scenarios import reserve_joins
+from tests.simulation.harness.device_network import DeviceNetwork
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.scenarios import (
     add_voters,
     add_waiting_voters,
     assert_counted,

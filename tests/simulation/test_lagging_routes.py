@@ -10,9 +10,9 @@ from ruvera.node.liveness import Pong
 from ruvera.node.lobby.messages import StartCluster, WithdrawTicket
 from ruvera.node.routing import Envelope
 from ruvera.serialization import encode
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.gateways import restrict_gateways
-from tests.simulation.observers import record_messages
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.observers import record_messages
 
 
 def list_followers(election):

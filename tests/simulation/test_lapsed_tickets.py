@@ -4,12 +4,12 @@ import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.frames import Roster
-from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts_or_deposits
-from tests.simulation.gateways import restrict_gateways
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import add_steady_traffic, assert_counted, join_lobby
+from tests.simulation.harness.device_network import DeviceNetwork
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import add_steady_traffic, assert_counted, join_lobby
 
 
 @pytest.fixture

@@ -6,11 +6,11 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol.frames import Deal
-from tests.simulation import misbehaviors
-from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.final_checks import wait_for_receipts, wait_for_receipts_or_deposits
-from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.scenarios import (
+from tests.simulation.harness import misbehaviors
+from tests.simulation.harness.device_network import DeviceNetwork
+from tests.simulation.harness.final_checks import wait_for_receipts, wait_for_receipts_or_deposits
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.scenarios import (
     add_steady_traffic,
     add_voters,
     assert_counted,

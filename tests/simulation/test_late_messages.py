@@ -7,9 +7,9 @@ from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.protocol import frames
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.scenarios import wait_for_cluster
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.scenarios import wait_for_cluster
 
 pytestmark = pytest.mark.parametrize("server_count", [8])
 

@@ -9,9 +9,9 @@ from ruvera.node.timing import FAILURE_DETECTION_S
 from ruvera.serialization import encode
 from ruvera.simulator.schedule import compute_default_grace_s
 from tests.end_to_end.traces import create_load
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import SimulatedElection
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.scenarios import assert_counted
 
 SERVER_COUNT = 6
 

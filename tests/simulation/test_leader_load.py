@@ -8,8 +8,8 @@ from ruvera.consensus.replica import Replica
 from ruvera.node.gateway.cast_scheduler import MIN_CONNECTION_RATE
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.probes import RegionProbe
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.observers import record_messages
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.observers import record_messages
 
 pytestmark = pytest.mark.parametrize("server_count", [20])
 

@@ -8,16 +8,16 @@ from ruvera.node.lifecycle.leader_monitor import (
     INTERVAL_S,
     MAX_FAILED_INTERVAL_COUNT,
 )
-from tests.simulation.attack_scenarios import (
+from tests.simulation.harness.attack_scenarios import (
     FIRST_LEADER,
     ScriptedElection,
     create_adoption,
     create_empty_opening,
     encode_signed_entry,
 )
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.scenarios import assert_counted
 from tests.support.ledgers import add_signature
 
 # The first interval is partial, and the election of the next leader takes a part of another.

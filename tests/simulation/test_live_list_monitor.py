@@ -3,9 +3,9 @@
 import pytest
 
 from ruvera.node.lifecycle.live_list_monitor import NotLive
-from tests.simulation.attack_scenarios import FIRST_LEADER, ScriptedElection, falsify_rounds
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.attack_scenarios import FIRST_LEADER, ScriptedElection, falsify_rounds
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
 
 LIVE_LISTS = {
     "only_the_leader": lambda _: [FIRST_LEADER],

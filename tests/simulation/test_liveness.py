@@ -10,9 +10,9 @@ from ruvera.node.liveness import WARM_UP_S
 from ruvera.node.lobby.lobby import MIN_ROSTER_SIZE
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.node.routing import Envelope
-from tests.simulation.final_checks import wait_for_receipts, wait_for_receipts_or_deposits
-from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.final_checks import wait_for_receipts, wait_for_receipts_or_deposits
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.scenarios import assert_counted
 
 
 def list_followers(election):

@@ -8,8 +8,8 @@ from ruvera.client import voter
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.lobby import placement
 from ruvera.serialization import Record
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,

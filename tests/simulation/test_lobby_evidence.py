@@ -10,11 +10,11 @@ from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import ROOT_TURN_S, TICKET_REFRESH_INTERVAL_S
-from tests.simulation.gateways import restrict_gateways
-from tests.simulation.misbehaviors import abort_released_cluster
-from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted, get_root
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.misbehaviors import abort_released_cluster
+from tests.simulation.harness.observers import list_entries, list_roster_sizes, record_messages
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted, get_root
 
 
 def mark_tickets_silent(monkeypatch, voter_count):

@@ -6,15 +6,20 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterAborted, ClusterOpened
 from ruvera.node.lobby.lobby import MIN_ROSTER_SIZE
 from ruvera.node.lobby.messages import LobbyWaitReason, StartCluster, SubmitTickets
-from tests.simulation.final_checks import (
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.gateways import restrict_gateways
-from tests.simulation.observers import list_entries, list_roster_sizes, record_messages
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import add_steady_traffic, assert_counted, join_lobby, reload_page
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.observers import list_entries, list_roster_sizes, record_messages
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import (
+    add_steady_traffic,
+    assert_counted,
+    join_lobby,
+    reload_page,
+)
 
 
 def list_wait_reasons(election):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.lobby_sweep import Pattern, run_pattern
+from tests.simulation.harness.lobby_sweep import Pattern, run_pattern
 
 
 @pytest.mark.parametrize("seed", range(3))

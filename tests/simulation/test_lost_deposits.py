@@ -5,10 +5,10 @@ import pytest
 from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.node.deposits.copier import COPY_DELAY_S
 from ruvera.protocol import frames
-from tests.simulation.final_checks import finish_election
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.observers import list_entries
-from tests.simulation.uncounted_voters import compute_promised_stay_s
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.uncounted_voters import compute_promised_stay_s
 
 
 @pytest.fixture

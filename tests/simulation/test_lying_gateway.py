@@ -12,8 +12,8 @@ from ruvera.protocol.frames import (
     decode_server_frame,
 )
 from ruvera.serialization import encode
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.scenarios import add_voters, assert_counted, withhold_tickets
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.scenarios import add_voters, assert_counted, withhold_tickets
 
 GATEWAY = 2
 

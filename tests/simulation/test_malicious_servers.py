@@ -18,22 +18,22 @@ from ruvera.election.entries import (
 from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
-from tests.simulation import random_attacks
-from tests.simulation.attack_scenarios import (
+from tests.simulation.harness import random_attacks
+from tests.simulation.harness.attack_scenarios import (
     FIRST_LEADER,
     FOLLOWER,
     GRACE_S,
     create_election,
     start_steady_traffic,
 )
-from tests.simulation.final_checks import (
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.planted_trust_bugs import PLANTED_TRUST_BUGS
-from tests.simulation.scenarios import assert_counted
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.planted_trust_bugs import PLANTED_TRUST_BUGS
+from tests.simulation.harness.scenarios import assert_counted
+from tests.simulation.harness.violations import ViolationError
 from tests.support import malicious_server
 from tests.support.malicious_replica import Attack
 from tests.support.malicious_server import ServerAttack

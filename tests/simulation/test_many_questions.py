@@ -1,7 +1,7 @@
 """A ballot with several questions, through malicious devices and a coordinator's crash."""
 
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts_or_deposits,
 )

@@ -1,7 +1,7 @@
 """A device that loses its network at several rosters in a row, while other voters are counted."""
 
 from ruvera.protocol.frames import Roster
-from tests.simulation.scenarios import add_steady_traffic, assert_counted
+from tests.simulation.harness.scenarios import add_steady_traffic, assert_counted
 
 
 def test_device_that_misses_each_of_its_rosters_is_counted_in_the_same_cast(election, network):

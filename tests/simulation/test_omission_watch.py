@@ -10,8 +10,8 @@ from ruvera.node.liveness import Pong
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROOT_TURN_S
-from tests.simulation.attack_scenarios import FIRST_LEADER, create_election
-from tests.simulation.scenarios import add_voters, assert_counted, expect_failure
+from tests.simulation.harness.attack_scenarios import FIRST_LEADER, create_election
+from tests.simulation.harness.scenarios import add_voters, assert_counted, expect_failure
 
 
 @pytest.mark.parametrize("is_attacked", [False, True])

@@ -6,11 +6,16 @@ from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.entries import ClusterOpened, KeyShareConfirmed, encode_entry
 from ruvera.node.lobby.messages import StartCluster
-from tests.simulation.attack_scenarios import FIRST_LEADER, FOLLOWER, create_election, reserve_joins
-from tests.simulation.election import RESERVE_SIZE
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.observers import record_messages
-from tests.simulation.scenarios import assert_counted, reserve_voters
+from tests.simulation.harness.attack_scenarios import (
+    FIRST_LEADER,
+    FOLLOWER,
+    create_election,
+    reserve_joins,
+)
+from tests.simulation.harness.election import RESERVE_SIZE
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.scenarios import assert_counted, reserve_voters
 from tests.support.ledgers import add_signature
 
 VOTER = 0

@@ -6,10 +6,10 @@ import pytest
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.node.lobby.placement import Placement
-from tests.simulation.attack_scenarios import FOLLOWER, create_election
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.operators import Operators
-from tests.simulation.scenarios import add_second_devices, assert_counted, list_summed_sets
+from tests.simulation.harness.attack_scenarios import FOLLOWER, create_election
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.scenarios import add_second_devices, assert_counted, list_summed_sets
 from tests.support.malicious_server import ServerAttack
 
 

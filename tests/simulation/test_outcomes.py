@@ -12,11 +12,11 @@ from ruvera.protocol import frames
 from ruvera.protocol.frames import RefusalReason
 from ruvera.protocol.join import sign_header
 from ruvera.serialization import encode
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted, select_follower, submit_amendment
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted, select_follower, submit_amendment
 from tests.support.elections import ELECTION_ID
 
 

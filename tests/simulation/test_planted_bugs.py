@@ -2,14 +2,14 @@
 
 import pytest
 
-from tests.simulation import misbehaviors
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness import misbehaviors
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.planted_bugs import PLANTED_BUGS
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.planted_bugs import PLANTED_BUGS
+from tests.simulation.harness.violations import ViolationError
 
 EXPECTED_VIOLATIONS = {
     "acknowledge_before_fsync": "P1: entry .* is durable only on servers",

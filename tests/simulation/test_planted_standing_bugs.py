@@ -4,10 +4,10 @@ import pytest
 
 from ruvera.election.deposit_entries import SetConfirmed
 from ruvera.election.entries import decode_entry
-from tests.simulation.final_checks import finish_election
-from tests.simulation.planted_standing_bugs import PLANTED_STANDING_BUGS
-from tests.simulation.standing_election import StandingElection
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.planted_standing_bugs import PLANTED_STANDING_BUGS
+from tests.simulation.harness.standing_election import StandingElection
+from tests.simulation.harness.violations import ViolationError
 
 EXPECTED_VIOLATIONS = {
     "share_with_constant_polynomial": "P2: k - 1 trustees can open the deposit",

@@ -6,10 +6,10 @@ from ruvera.node.lifecycle import live_intervals, ticker
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.majority_time import MajorityTime
 from ruvera.node.lifecycle.statements import StatementBatch
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import finish_election
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.violations import ViolationError
 
 GRACE_S = 40
 

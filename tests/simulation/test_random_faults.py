@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation import sparse_election
-from tests.simulation.random_election import create_election, run_election
+from tests.simulation.harness import sparse_election
+from tests.simulation.harness.random_election import create_election, run_election
 from tests.simulation.run import run_seed
 
 

@@ -6,8 +6,8 @@ from ruvera.election.entries import encode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.protocol.frames import Confirm, Deal, Release, decode_device_frame
-from tests.simulation.observers import record_frames, record_messages
-from tests.simulation.scenarios import assert_counted, recover_quorum
+from tests.simulation.harness.observers import record_frames, record_messages
+from tests.simulation.harness.scenarios import assert_counted, recover_quorum
 from tests.support.ledgers import create_resumption
 
 pytestmark = [

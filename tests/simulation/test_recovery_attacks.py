@@ -13,9 +13,9 @@ from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election import entries
 from ruvera.election.checkpoint import QuorumKind
 from ruvera.serialization import encode
-from tests.simulation.attack_scenarios import FIRST_LEADER, ScriptedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.operators import Operators
+from tests.simulation.harness.attack_scenarios import FIRST_LEADER, ScriptedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.operators import Operators
 from tests.support.malicious_archive import CertifiedBranch
 
 

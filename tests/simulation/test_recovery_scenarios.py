@@ -8,11 +8,11 @@ from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.protocol.frames import Refused, Welcome
 from ruvera.protocol.join import sign_header
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open
-from tests.simulation.observers import list_entries
-from tests.simulation.scenarios import recover_quorum
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.scenarios import recover_quorum
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import create_resumption
 

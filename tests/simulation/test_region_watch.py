@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.node.liveness import Pong
-from tests.simulation.scenarios import BEFORE_DEAL, wait_for_cluster
+from tests.simulation.harness.scenarios import BEFORE_DEAL, wait_for_cluster
 
 pytestmark = pytest.mark.parametrize("server_count", [12])
 

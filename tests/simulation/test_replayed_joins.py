@@ -16,9 +16,9 @@ from ruvera.protocol.frames import RetryAfter, Roster
 from ruvera.runtime import call_periodically
 from ruvera.serialization import encode
 from ruvera.simulator.behaviors import BadSharesDevice
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.scenarios import assert_counted, fail_reservations, send_hello
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.scenarios import assert_counted, fail_reservations, send_hello
 
 VOTER = MALICIOUS_SERVER = 0
 

@@ -12,15 +12,15 @@ from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.protocol.frames import Certificate, Deal, Dissolve, Proposal, Roster
 from ruvera.runtime import Table
 from ruvera.serialization import encode
-from tests.simulation.election import RESERVE_SIZE
-from tests.simulation.observers import (
+from tests.simulation.harness.election import RESERVE_SIZE
+from tests.simulation.harness.observers import (
     list_entries,
     list_roster_sizes,
     record_frames,
     record_messages,
 )
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted
 
 
 @pytest.fixture

@@ -14,11 +14,11 @@ from ruvera.election.entries import RollbackReported, encode_entry, try_decode_e
 from ruvera.ledger.effects import lifecycle
 from ruvera.ledger.rollbacks import classify_checkpoint
 from ruvera.ledger.state import ElectionState
-from tests.simulation.faults import FaultInjector
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.reporters import Reporters
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.faults import FaultInjector
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.reporters import Reporters
+from tests.simulation.harness.violations import ViolationError
 from tests.support.ledgers import create_resumption
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("RUVERA_ROLLBACK_SEEDS", "0-1").split("-"))

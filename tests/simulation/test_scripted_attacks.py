@@ -13,17 +13,17 @@ from ruvera.election.closing_record import KeyDirectoryRecord
 from ruvera.election.credentials import generate_credential
 from ruvera.protocol import frames
 from ruvera.serialization import encode
-from tests.simulation.attack_scenarios import FIRST_LEADER, GRACE_S, ScriptedElection
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.final_checks import (
+from tests.simulation.harness.attack_scenarios import FIRST_LEADER, GRACE_S, ScriptedElection
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.observers import list_entries
-from tests.simulation.operators import Operators
-from tests.simulation.scenarios import submit_amendment
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.scenarios import submit_amendment
+from tests.simulation.harness.violations import ViolationError
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import corrupt_key_share
 

@@ -6,18 +6,18 @@ import pytest
 
 from ruvera.node.evidence.messages import EvidenceStored
 from ruvera.node.lobby.placement import Placement
-from tests.simulation import misbehaviors
-from tests.simulation.attack_scenarios import FOLLOWER, GRACE_S, create_election
-from tests.simulation.election import RESERVE_SIZE, SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness import misbehaviors
+from tests.simulation.harness.attack_scenarios import FOLLOWER, GRACE_S, create_election
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.observers import list_roster_sizes, record_messages
-from tests.simulation.operators import Operators
-from tests.simulation.scenarios import (
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.observers import list_roster_sizes, record_messages
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.scenarios import (
     BEFORE_DEAL,
     BEFORE_RELEASE,
     add_second_devices,

@@ -5,8 +5,8 @@ from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol import frames
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_roster_sizes, record_frames, record_messages
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import list_roster_sizes, record_frames, record_messages
 
 
 def test_one_server_gets_at_most_one_decline_from_a_device(election):

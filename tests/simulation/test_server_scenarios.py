@@ -7,15 +7,15 @@ from ruvera.node.coordinator.messages import ForwardRequest
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record
-from tests.simulation.election import RESERVE_SIZE, VOTING_PERIOD_S, SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.election import RESERVE_SIZE, VOTING_PERIOD_S, SimulatedElection
+from tests.simulation.harness.final_checks import (
     check_evidence,
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.ledger_monitor import has_evidence
-from tests.simulation.scenarios import STEPS, inject_fault_at_step
+from tests.simulation.harness.ledger_monitor import has_evidence
+from tests.simulation.harness.scenarios import STEPS, inject_fault_at_step
 
 
 @pytest.mark.parametrize("step", STEPS, ids=str)

@@ -5,8 +5,8 @@ from ruvera.node.evidence import repair
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.protocol.evidence_table import read_evidence_parts
 from ruvera.protocol.sizes import EXPECTED_CLUSTER_SIZE, compute_max_join_bytes
-from tests.simulation.deposit_monitor import ObservedDeposit
-from tests.simulation.observers import record_messages
+from tests.simulation.harness.deposit_monitor import ObservedDeposit
+from tests.simulation.harness.observers import record_messages
 from tests.support.deposit_ballots import create_test_deposit
 
 SET_SIZE = 70

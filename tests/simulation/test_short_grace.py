@@ -6,8 +6,8 @@ from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.frames import RetryAfter
 from ruvera.serialization import encode
-from tests.simulation.observers import record_messages
-from tests.simulation.scenarios import SlowStore, add_voters, assert_counted
+from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.scenarios import SlowStore, add_voters, assert_counted
 
 
 def wait_for_roster(election):

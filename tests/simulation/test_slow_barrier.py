@@ -3,9 +3,9 @@
 import pytest
 
 from ruvera.protocol.frames import Counted
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import RawDevice, create_open
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open
 
 
 @pytest.mark.parametrize("fsync_s", [0, 2])

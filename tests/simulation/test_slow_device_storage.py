@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.protocol.device import Device
-from tests.simulation.scenarios import SlowStore, add_steady_traffic, assert_counted
+from tests.simulation.harness.scenarios import SlowStore, add_steady_traffic, assert_counted
 
 
 def cast_in_steady_traffic(election, monkeypatch, write_time_s, duration_s, interval_s):

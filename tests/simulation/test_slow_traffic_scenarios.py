@@ -4,15 +4,15 @@ import pytest
 
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.protocol.frames import Certificate
-from tests.simulation.device_network import DeviceNetwork
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.device_network import DeviceNetwork
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts_or_deposits,
 )
-from tests.simulation.observers import list_roster_sizes
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.observers import list_roster_sizes
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import assert_counted
 
 
 @pytest.fixture

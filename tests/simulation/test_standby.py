@@ -12,10 +12,10 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.protocol import frames
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import encode
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.observers import list_entries, record_frames, record_messages
-from tests.simulation.scenarios import BEFORE_DEAL, assert_counted, wait_for_cluster
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.observers import list_entries, record_frames, record_messages
+from tests.simulation.harness.scenarios import BEFORE_DEAL, assert_counted, wait_for_cluster
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),

@@ -7,14 +7,14 @@ from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassi
 from ruvera.node.coordinator.messages import AttestJoins, ForwardRequest, JoinsAttested
 from ruvera.node.lobby.messages import RequestExclusiveDeposit, StartCluster
 from ruvera.protocol import frames
-from tests.simulation.final_checks import finish_election, wait_for_receipts
-from tests.simulation.observers import (
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.observers import (
     list_entries,
     list_roster_sizes,
     record_frames,
     record_messages,
 )
-from tests.simulation.standing_election import StandingElection
+from tests.simulation.harness.standing_election import StandingElection
 
 RESERVE_SIZE = 12
 

@@ -29,9 +29,9 @@ from ruvera.protocol.evidence_table import read_evidence_parts
 from ruvera.protocol.join import sign_header
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
-from tests.simulation.deposit_monitor import ObservedDeposit
-from tests.simulation.observers import list_entries, record_messages
-from tests.simulation.standing_election import StandingElection
+from tests.simulation.harness.deposit_monitor import ObservedDeposit
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.standing_election import StandingElection
 from tests.support.amendments import sign_next_amendment
 from tests.support.deposit_ballots import create_test_deposit
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.simulation.final_checks import finish_election
-from tests.simulation.standing_election import (
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.standing_election import (
     StandingElection,
 )
-from tests.simulation.uncounted_voters import PROMISED_STAY_S
+from tests.simulation.harness.uncounted_voters import PROMISED_STAY_S
 
 YES, NO = 0, 1
 

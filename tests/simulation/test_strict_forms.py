@@ -5,14 +5,18 @@ from contextlib import nullcontext
 import pytest
 
 from ruvera.protocol.frames import RetryAfter
-from tests.simulation.attack_scenarios import FIRST_LEADER, create_election, start_steady_traffic
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.mirrors import SimulatedMirror
-from tests.simulation.operators import Operators
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import (
+from tests.simulation.harness.attack_scenarios import (
+    FIRST_LEADER,
+    create_election,
+    start_steady_traffic,
+)
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.mirrors import SimulatedMirror
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import (
     STEPS,
     add_voters,
     assert_counted,

@@ -1,8 +1,8 @@
 """A coordinator that adds voters who never joined to the opening of a real cluster."""
 
 from ruvera.election.entries import ClusterOpened
-from tests.simulation.observers import list_entries
-from tests.simulation.scenarios import BEFORE_DEAL, assert_counted
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.scenarios import BEFORE_DEAL, assert_counted
 
 
 def test_opening_with_a_surplus_voter_reserves_nobody(election, monkeypatch):

@@ -3,9 +3,9 @@
 import pytest
 
 from ruvera.protocol.frames import Confirm, Deal, Release, Roster
-from tests.simulation.final_checks import finish_election
-from tests.simulation.scenarios import assert_counted, get_root
-from tests.simulation.standing_election import StandingElection
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.scenarios import assert_counted, get_root
+from tests.simulation.harness.standing_election import StandingElection
 
 GRACE_S = 15
 

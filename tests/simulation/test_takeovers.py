@@ -4,14 +4,14 @@ import pytest
 
 from ruvera.election import entries
 from ruvera.node.coordinator.finishing import Dissolving
-from tests.simulation.attack_scenarios import (
+from tests.simulation.harness.attack_scenarios import (
     FIRST_LEADER,
     ScriptedElection,
     create_adoption,
     create_empty_opening,
     encode_signed_entry,
 )
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.scenarios import assert_counted
 
 VOTER = 1000
 

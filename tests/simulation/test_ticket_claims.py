@@ -16,10 +16,10 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import FAILURE_DETECTION_S, ROSTER_TIMEOUT_S
 from ruvera.protocol.digests import compute_join_id
 from ruvera.serialization import encode
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.gateways import restrict_gateways
-from tests.simulation.observers import list_roster_sizes, record_messages
-from tests.simulation.scenarios import add_waiting_voters, assert_counted, get_root
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.observers import list_roster_sizes, record_messages
+from tests.simulation.harness.scenarios import add_waiting_voters, assert_counted, get_root
 
 
 def send_roster(election, coordinator, tickets):

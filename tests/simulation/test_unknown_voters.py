@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.protocol.frames import PROTOCOL_VERSION, Open, RefusalReason, Refused, Welcome
-from tests.simulation.election import ROLL_SIZE
-from tests.simulation.scenarios import send_hello
+from tests.simulation.harness.election import ROLL_SIZE
+from tests.simulation.harness.scenarios import send_hello
 
 pytestmark = pytest.mark.parametrize("voter_index", [ROLL_SIZE, 2**31 - 1])
 

@@ -16,11 +16,11 @@ from ruvera.node.evidence.permits import sign_release_permit
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import sign_entry
 from ruvera.serialization import encode
-from tests.simulation.attack_scenarios import FOLLOWER, create_election
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.observers import list_entries
-from tests.simulation.scenarios import (
+from tests.simulation.harness.attack_scenarios import FOLLOWER, create_election
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.scenarios import (
     add_second_devices,
     expose_next_cluster,
     list_summed_sets,

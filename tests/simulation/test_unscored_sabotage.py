@@ -3,8 +3,8 @@
 import pytest
 
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
-from tests.simulation.final_checks import wait_for_receipts_or_deposits
-from tests.simulation.scenarios import assert_counted
+from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
+from tests.simulation.harness.scenarios import assert_counted
 
 SABOTEUR = 4
 SABOTAGE_COUNT = 4

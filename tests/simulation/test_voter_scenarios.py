@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from ruvera.election.entries import ClusterReassigned
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
-from tests.simulation.device_socket import DeviceSocket
-from tests.simulation.election import RESERVE_SIZE, SimulatedDevice, SimulatedElection
-from tests.simulation.final_checks import (
+from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedDevice, SimulatedElection
+from tests.simulation.harness.final_checks import (
     finish_election,
     wait_for_receipts,
     wait_for_receipts_or_deposits,

@@ -7,8 +7,8 @@ from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.timing import ROOT_TURN_S
 from ruvera.protocol.frames import Deal, Release, Roster
-from tests.simulation.outages import end_outage, start_outage
-from tests.simulation.scenarios import (
+from tests.simulation.harness.outages import end_outage, start_outage
+from tests.simulation.harness.scenarios import (
     add_voters,
     add_waiting_voters,
     assert_counted,

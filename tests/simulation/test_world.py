@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.runtime import DeleteRange, Put, Runtime, Storage, Table
 from ruvera.serialization import Index, Record
-from tests.simulation.world import START_WALL_TIME_S, Conditions, Disk, World
+from tests.simulation.harness.world import START_WALL_TIME_S, Conditions, Disk, World
 
 
 class Ping(Record, frozen=True, tag="ping"):

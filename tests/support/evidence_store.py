@@ -5,7 +5,7 @@ from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.protocol.evidence import has_committed_digests
 from ruvera.runtime import DeleteRange, Table
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.support.ledgers import add_signature
 
 REPAIR_TIME_S = HOLDER_LOSS_TIMEOUT_S + RESCAN_DELAY_S

@@ -14,7 +14,7 @@ from ruvera.consensus.store import LedgerStore, initialize_storage
 from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
-from tests.simulation.world import World
+from tests.simulation.harness.world import World
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import TestElection, create_test_election
 from tests.support.malicious_replica import Attack, MaliciousRuntime

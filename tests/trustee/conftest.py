@@ -1,7 +1,7 @@
 import pytest
 
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.mirrors import SimulatedMirror
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.mirrors import SimulatedMirror
 
 
 @pytest.fixture

@@ -2,7 +2,7 @@
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.entries import encode_entry
-from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.support.ledgers import create_resumption
 
 BALLOT_COUNT = 20

@@ -25,8 +25,8 @@ from ruvera.trustee.key_status import KeyStep
 from ruvera.trustee.keys import create_trustee_keys, load_trustee_keys
 from ruvera.trustee.status import describe_trustee_status
 from ruvera.trustee.trustee import Trustee
-from tests.simulation.mirrors import SimulatedMirror
-from tests.simulation.world import World
+from tests.simulation.harness.mirrors import SimulatedMirror
+from tests.simulation.harness.world import World
 from tests.support.decisions import create_marks, create_paper_entry
 from tests.support.ledgers import add_statements, corrupt_key_share
 from tests.support.records import create_evidence

@@ -13,8 +13,8 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.ledger.pending_deposits import Check
 from ruvera.runtime import Table
-from tests.simulation.trustees import SimulatedTrustee
-from tests.simulation.world import World
+from tests.simulation.harness.trustees import SimulatedTrustee
+from tests.simulation.harness.world import World
 from tests.support.deposit_ledgers import create_restoration
 from tests.support.elections import create_test_election
 from tests.trustee.scripted_servers import ScriptedServers

@@ -7,9 +7,9 @@ import pytest
 from ruvera.consensus.startup.mirror_offers import MIRROR_WAIT_S
 from ruvera.protocol.evidence import verify_evidence
 from ruvera.trustee.http_network import TRANSFER_TIMEOUT_S
-from tests.simulation.malicious_election import MaliciousElection
-from tests.simulation.mirrors import SimulatedMirror
-from tests.simulation.violations import ViolationError
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.mirrors import SimulatedMirror
+from tests.simulation.harness.violations import ViolationError
 from tests.support.evidence_store import fetch_evidence
 from tests.trustee.support import (
     BALLOT_COUNT,

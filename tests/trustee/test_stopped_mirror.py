@@ -1,7 +1,7 @@
 """A permanent limit: no server can tell a mirror that is gone from one that is ahead of it."""
 
 from ruvera.consensus.startup.mirror_offers import MIRROR_WAIT_S
-from tests.simulation.mirrors import SimulatedMirror
+from tests.simulation.harness.mirrors import SimulatedMirror
 from tests.trustee.support import (
     BALLOT_COUNT,
     Snapshot,

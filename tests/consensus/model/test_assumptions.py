@@ -25,7 +25,7 @@ from ruvera.errors import InvariantError
 from tests.consensus.model.cluster import ViolationError, parse_step
 from tests.consensus.model.log import parse_log
 from tests.consensus.model.promises import FIRST_START, run_schedule
-from tests.simulation.world import Disk
+from tests.simulation.harness.world import Disk
 from tests.support.replicas import get_election, start_cluster
 
 SERVER_COUNT = 3

@@ -4,7 +4,7 @@ from contextlib import contextmanager
 from unittest.mock import patch
 
 from ruvera.consensus import catch_up, log
-from tests.simulation.world import Conditions
+from tests.simulation.harness.world import Conditions
 
 FAULT_STEP_COUNT = 300
 

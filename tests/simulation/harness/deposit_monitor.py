@@ -1,0 +1,204 @@
+"""The invariants of deposits and sets, from the devices' frames and the servers' commits."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from ruvera.client.state_store import StateStore
+from ruvera.crypto.sharing import interpolate_vectors
+from ruvera.crypto.vector_sharing import sum_shares
+from ruvera.election.deposit_entries import SetConfirmed, SetOpened, SetReleased
+from ruvera.election.entries import (
+    ClusterAborted,
+    ClusterOpened,
+    Recovered,
+    SubtotalCommitted,
+    decode_entry,
+)
+from ruvera.errors import VerificationError
+from ruvera.ledger.deposits import OpenSet
+from ruvera.node.node import TallyNode
+from ruvera.protocol import frames
+from ruvera.protocol.deposit import (
+    compute_deposit_digest,
+    decode_deposit_commitments,
+    get_encrypted_share,
+)
+from ruvera.protocol.deposit_shares import open_share
+from ruvera.protocol.join import get_ballot_key
+from ruvera.runtime import Table
+from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
+from tests.simulation.harness.device_socket import DeviceSocket, Frame
+from tests.simulation.harness.privacy_monitor import SHARE_PREFIX_BYTES, ObservedCluster
+from tests.simulation.harness.violations import ViolationError
+
+
+class ObservedDeposit(NamedTuple):
+    """A deposit that the device with `store` has sent."""
+
+    frame: frames.Deposit
+    store: StateStore | None
+
+    @property
+    def voter_index(self) -> int:
+        return self.frame.public.join.header.voter_index
+
+
+class DepositMonitor:
+    """Raises ViolationError. It exempts the voters whose sums a recovery may have dropped."""
+
+    def __init__(self, election) -> None:
+        self.deposits: dict[bytes, ObservedDeposit] = {}  # by digest
+        self.sets: dict[bytes, OpenSet] = {}  # by ID, as they were opened
+        self._election = election
+        self._manifest = election.manifest
+        self._used_values: set[object] = set()
+        self._exclusive_store_ids: set[int] = set()
+        self._sets_by_voter: dict[int, OpenSet] = {}
+        self._confirmations: set[tuple[bytes, int]] = set()
+
+    def attach_node(self, node: TallyNode) -> None:
+        """Observe the commits of `node`, and the entries that trustees send to it."""
+        submit_entry = node.trustee_service.submit_entry
+
+        def check_submission(trustee_index: int, payload: bytes) -> object:
+            if isinstance(entry := decode_entry(payload), SetReleased):
+                # Deferred, since the trustee's task groups would wrap the exception.
+                count = sum(set_id == entry.set_id for set_id, _ in self._confirmations)
+                self._election.world.schedule(0, self._check_release, entry, count)
+            return submit_entry(trustee_index, payload)
+
+        def check_commit(index, entry, verdict) -> None:
+            if verdict.is_accepted and isinstance(entry, SetConfirmed):
+                self._confirmations.add((entry.set_id, entry.trustee))
+            elif verdict.is_accepted and isinstance(entry, ClusterOpened):
+                self._check_reservations(
+                    index, {*entry.voter_indexes} - {*verdict.unreserved_voters}
+                )
+            for open_set in node.context.state.deposits.open_sets.values():
+                if open_set.set_id not in self.sets:
+                    self._check_set(open_set)
+
+        node.trustee_service.submit_entry = check_submission
+        node.context.machine.subscribe(check_commit, SetOpened, SetConfirmed, ClusterOpened)
+
+    def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
+        """Check a device's frame against its earlier ones."""
+        if isinstance(frame, frames.Deposit):
+            self._record_deposit(ObservedDeposit(frame, socket.state_store))
+        elif isinstance(frame, frames.Deal) and id(socket.state_store) in self._exclusive_store_ids:
+            voter = socket.hello.join.header.voter_index
+            raise ViolationError("P2", f"voter {voter} dealt after an exclusive deposit")
+
+    def check_sums(self) -> None:
+        """Check the sets against every peer sum that the servers could have assembled."""
+        summed_voters: set[int] = set()
+        for cluster in self._list_peer_sums():
+            # After a recovery, only a voter's own device knows of a dropped sum.
+            voters = summed_voters & cluster.certified_voters
+            if voters and (voters := voters - self._election.list_voters_at_risk()):
+                raise ViolationError("P2", f"voters {sorted(voters)} are in two peer sums")
+            summed_voters |= cluster.certified_voters
+        for open_set in self.sets.values():
+            members = (self.deposits[member.digest] for member in open_set.members)
+            count = sum(
+                item.frame.public.is_exclusive and item.voter_index not in summed_voters
+                for item in members
+            )
+            if count < PROMISED_MIN_SET_SIZE:
+                raise ViolationError("P2", f"a set has only {count} ballots that no peer sum has")
+
+    def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
+        """Return whether the current disk of an honest server has a share of a deposit."""
+        disks = (host.disk for host in self._election.list_honest_hosts())
+        content = b"".join(
+            {item for disk in disks for table in tables for item in disk.list_values(table)}
+        )
+        shares = (item.frame.shares[:SHARE_PREFIX_BYTES] for item in self.deposits.values())
+        return any(share in content for share in shares)
+
+    def _list_peer_sums(self) -> list[ObservedCluster]:
+        clusters = self._election.privacy.clusters.values()
+        return [item for item in clusters if item.certified_voters and item.is_sum_available]
+
+    def _record_deposit(self, deposit: ObservedDeposit) -> None:
+        public, voter = deposit.frame.public, deposit.voter_index
+        digest = compute_deposit_digest(self._manifest.digest, public)
+        if digest in self.deposits:
+            return
+        self.deposits[digest] = deposit
+        values = {public.join.header, public.ephemeral_key, public.commitments}
+        if values & self._used_values:
+            raise ViolationError("P2", f"voter {voter} reused a join, a key or a polynomial")
+        self._used_values |= values
+        if public.is_exclusive:
+            self._exclusive_store_ids.add(id(deposit.store))
+            if any(
+                voter in item.certified_voters and item.state_stores[voter] is deposit.store
+                for item in self._list_peer_sums()
+            ):
+                raise ViolationError("P2", f"voter {voter} is in a peer sum, but claims otherwise")
+        if self._can_minority_open(deposit.frame):
+            raise ViolationError("P2", f"k - 1 trustees can open the deposit of voter {voter}")
+
+    def _can_minority_open(self, deposit: frames.Deposit) -> bool:
+        """Return whether the shares of k - 1 trustees interpolate to the deposit's remainder."""
+        election, manifest, public = self._election, self._manifest, deposit.public
+        election_key, points = election.fetch_election_key(), {}
+        tolerated_count = 2 * manifest.trustee_threshold - manifest.trustee_count - 1
+        identities = election.configuration.trustee_identities[:tolerated_count]
+        try:
+            for index, identity in enumerate(identities):
+                data = get_encrypted_share(manifest, deposit, index)
+                share = open_share(
+                    manifest, election_key, public, index, identity.exchange_key, data
+                )
+                if share is None:
+                    return False
+                points[index + 1] = sum_shares([share], index + 1, manifest.trustee_count)
+        except VerificationError:
+            return False  # A malicious device has sent it.
+        commitment = get_ballot_key(manifest, election_key).commit_vector(
+            interpolate_vectors(points)
+        )
+        return commitment == decode_deposit_commitments(manifest, public)[0]
+
+    def _check_set(self, open_set: OpenSet) -> None:
+        self.sets[open_set.set_id] = open_set
+        for member in open_set.members:
+            voter, deposit = member.voter_index, self.deposits.get(member.digest)
+            if deposit is None or deposit.voter_index != voter:
+                raise ViolationError("P7", f"a set has a deposit that voter {voter} did not send")
+            if voter in self._sets_by_voter:
+                raise ViolationError("P3", f"voter {voter} is in two sets")
+            self._sets_by_voter[voter] = open_set
+        self._check_open_clusters(open_set)
+        self.check_sums()
+
+    def _check_open_clusters(self, open_set: OpenSet) -> None:
+        """Require that each member's clusters were aborted, or ended without it, before the set."""
+        voters, reservations, counted_voters = set(open_set.voter_indexes), {}, set()
+        for _, entry, verdict in self._election.ledger.entries[: open_set.opened_index]:
+            if not verdict.is_accepted:
+                continue
+            if isinstance(entry, ClusterOpened):
+                reserved_voters = {*entry.voter_indexes} - {*verdict.unreserved_voters}
+                reservations[entry.cluster_id] = reserved_voters & voters
+            elif isinstance(entry, ClusterAborted):
+                reservations.pop(entry.cluster_id, None)
+            elif isinstance(entry, Recovered):
+                reservations.clear()
+            elif isinstance(entry, SubtotalCommitted):
+                counted_voters |= voters.intersection(entry.subtotal.voter_indexes)
+                reservations.pop(entry.subtotal.cluster_id, None)
+        if overlap := sorted(counted_voters.union(*reservations.values())):
+            raise ViolationError("P3", f"a set has the reserved or counted voters {overlap}")
+
+    def _check_reservations(self, index: int, voters: Iterable[int]) -> None:
+        for voter in voters:
+            if (open_set := self._sets_by_voter.get(voter)) and open_set.opened_index < index:
+                raise ViolationError("P2", f"a cluster reserves voter {voter} after its set")
+
+    def _check_release(self, entry: SetReleased, count: int) -> None:
+        if entry.set_id not in self.sets or count < self._manifest.trustee_threshold:
+            description = f"trustee {entry.trustee} released a set with {count} confirmations"
+            raise ViolationError("P2", description)

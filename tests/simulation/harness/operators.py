@@ -1,0 +1,122 @@
+"""What the operators and the officer do after a loss of disks, as their guides say."""
+
+import logging
+
+from ruvera.consensus.errors import ForkError
+from ruvera.consensus.startup.recovery import record_recovery_consent
+from ruvera.election.closing_record import KeyDirectoryRecord
+from ruvera.election.entries import encode_entry
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.violations import ViolationError
+from tests.simulation.harness.world import Disk, Host
+from tests.support.ledgers import create_resumption
+
+logger = logging.getLogger(__name__)
+
+TICK_INTERVAL_S = 2
+# Twice the longest wait of a cold start.
+RECOVERY_DELAY_S = 120
+
+
+class Operators:
+    """They back up each honest disk once it has the election key, and recover only if they must."""
+
+    def __init__(self, election: MaliciousElection) -> None:
+        self._election, self._world, self._rng = election, election.world, election.rng
+        self._hosts = election.list_honest_hosts()
+        self._backups: dict[Host, list[Disk]] = {host: [] for host in self._hosts}
+        # Each restored key directory counts against f.
+        restored_count = election.manifest.fault_limit - len(election.malicious_servers)
+        self._restored_servers = [
+            item.index for item in self._rng.sample(self._hosts, restored_count)
+        ]
+        self._last_complete_s = 0.0  # the last time at which no honest disk was empty
+        self._world.expected_exits += (ForkError,)
+        self._world.schedule(TICK_INTERVAL_S, self._handle_tick)
+
+    @property
+    def has_backups(self) -> bool:
+        """Whether each honest server has one."""
+        return all(self._backups.values())
+
+    def restore_key_directories(self) -> None:
+        """Restart as many servers as f allows with a key directory from before the close."""
+        for index in self._restored_servers:
+            logger.info("restoring the key directory of server %d", index)
+            self._election.fault_names.append("restore_key_directory")
+            self._election.crash_server(index)
+            self._election.closing_stores[index].record = KeyDirectoryRecord()
+            self._world.hosts[index].start()
+
+    def lose_disks(self) -> None:
+        """Replace any disks with backups or with empty ones, and recover.
+
+        Every quorum keeps one honest disk with the election key.
+        """
+        election, rng = self._election, self._rng
+        election.fault_names.append("lose_disks")
+        max_empty_count = election.manifest.quorum - len(election.malicious_servers) - 1
+        empty_hosts = rng.sample(self._hosts, rng.randint(0, max_empty_count))
+        restore_probability = rng.choice([0.3, 0.7, 1])
+        for host in self._hosts:
+            has_key = host.program and host.program.context.state.election_key
+            election.crash_server(host.index)
+            if host in empty_hosts:
+                logger.info("wiping the disk of server %d", host.index)
+                host.wipe_disk()
+            elif rng.random() < restore_probability or not has_key:
+                logger.info("restoring the disk of server %d", host.index)
+                host.restore_disk(rng.choice(self._backups[host]))
+        self.recover_ledger()
+
+    def recover_ledger(self) -> None:
+        """Run `ruvera recover` on every honest server."""
+        logger.info("the operators consent to a recovery")
+        self._election.fault_names.append("recover_ledger")
+        self._election.ledger.start_recovery()
+        self._last_complete_s = self._world.now_s
+        for host in self._hosts:
+            self._election.crash_server(host.index)
+            self._record_consent(host)
+        for host in self._hosts:
+            host.start()
+
+    def _record_consent(self, host: Host) -> None:
+        """A malicious server may never answer whether it has the lost commits."""
+        election = self._election
+        record_recovery_consent(host.disk, election.manifest, bool(election.malicious_servers))
+
+    def _handle_tick(self) -> None:
+        self._world.schedule(TICK_INTERVAL_S, self._handle_tick)
+        ledger, nodes = self._election.ledger, self._election.list_honest_nodes()
+        for host in self._world.hosts:
+            if ForkError in map(type, host.exit_errors):
+                self._replace_halted_server(host)
+        live_hosts = [h for h in self._hosts if h.is_running and h.program.context.replica.is_live]
+        for host in live_hosts:
+            context = host.program.context
+            if context.state.election_key is not None:
+                self._backups[host].append(host.disk.create_snapshot())
+            if context.state.unconfirmed_recovery is not None:
+                context.replica.submit(encode_entry(create_resumption(context.state)))
+        if ledger.is_recovering and live_hosts == self._hosts:
+            logger.info("the recovery is finished")
+            ledger.finish_recovery(max(nodes, key=lambda node: node.context.state.size))
+        # With an empty disk, a cold start needs the votes of the malicious servers.
+        if all(node.context.replica._context.safety.has_data for node in nodes):
+            self._last_complete_s = self._world.now_s
+        elif self._world.now_s - self._last_complete_s > RECOVERY_DELAY_S:
+            self.recover_ledger()
+
+    def _replace_halted_server(self, host: Host) -> None:
+        ledger = self._election.ledger
+        may_halt = ledger.is_recovering or host.index in ledger.servers_with_dropped_commits
+        if host in self._hosts and not may_halt:
+            raise ViolationError("P1", f"server {host.index} halted outside a recovery")
+        logger.info("server %d has halted, and gets an empty disk", host.index)
+        host.exit_errors.clear()
+        ledger.servers_with_dropped_commits.discard(host.index)
+        host.wipe_disk()
+        if host in self._hosts:
+            self._record_consent(host)
+        host.start()

@@ -1,0 +1,114 @@
+"""Compares the ledger's ticks and the servers' admission with the true time and liveness."""
+
+from collections import Counter
+from dataclasses import dataclass
+from itertools import pairwise
+from math import isclose
+from weakref import WeakKeyDictionary
+
+from ruvera.election.entries import VotingTicked
+from ruvera.ledger.state import Phase
+from tests.simulation.harness.violations import ViolationError
+
+SAMPLE_INTERVAL_S = 0.25
+PROMISED_RESOLUTION_S = 30
+# A shorter downtime counts as live time.
+PROMISED_MIN_PAUSE_S = 2
+# Twice the error of a clock that counts as correct, and the age of its reading.
+TOLERANCE_S = 5
+MAX_CLOCK_RATE = 1.02
+# After a downtime, a server makes up for the time in which it had not detected it.
+MAX_CORRECTION_S = 4
+
+
+@dataclass
+class _Process:
+    """One server process. `live_s` has its certain live time by closing time and recovery."""
+
+    live_s: Counter
+    down_at_s: float = 0.0
+
+
+class TimeMonitor:
+    """Samples which honest processes are live, by the true Unix time."""
+
+    def __init__(self, election):
+        self._election = election
+        self._processes = WeakKeyDictionary()
+        self._samples = []  # the true time, and the live processes
+        self._late_servers = set()
+        election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
+
+    def check_ticks(self):
+        """Raise ViolationError for an outage or a live time that the samples contradict."""
+        if self._late_servers:
+            raise ViolationError(
+                "grace", f"servers {self._late_servers} admitted after their grace"
+            )
+        state = self._election.get_state()
+        entries = [
+            entry for _, entry, verdict in self._election.ledger.entries if verdict.is_accepted
+        ]
+        live_times_s = [time_s for time_s, processes in self._samples if processes]
+        for entry in entries:
+            if isinstance(entry, VotingTicked) and entry.is_certain:
+                start_s = state.manifest.opens_at_s + entry.interval_index * PROMISED_RESOLUTION_S
+                end_s = start_s + PROMISED_RESOLUTION_S
+                if not any(start_s - TOLERANCE_S <= t <= end_s + TOLERANCE_S for t in live_times_s):
+                    raise ViolationError("outages", f"no server was live at the tick of {start_s}")
+        self._check_outages(state)
+        grace_times_s = [time_s for time_s in live_times_s if time_s >= state.closes_at_s]
+        max_gap_s = PROMISED_MIN_PAUSE_S + 2 * SAMPLE_INTERVAL_S
+        live_s = sum(min(b - a, max_gap_s) for a, b in pairwise(grace_times_s))
+        if state.grace_ticks.live_ms / 1000 > live_s * MAX_CLOCK_RATE + TOLERANCE_S:
+            raise ViolationError("grace", f"the ticks exceed the live time of {live_s:.1f} s")
+
+    def _check_outages(self, state):
+        """Servers that were live and kept running state the tick, unless a recovery drops it."""
+        election = self._election
+        if election.ledger.recoveries:
+            return
+        survivors = {id(self._processes.get(node)) for node in election.list_honest_nodes()}
+        ticks = state.voting_ticks
+        # The others are certified as uncertain.
+        for start_s, end_s in set(ticks.list_outages()).intersection(ticks.list_gaps()):
+            # A server measures its time periodically, so it can miss a single instant.
+            for (time_s, processes), (next_s, next_processes) in pairwise(self._samples):
+                is_inside = start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S
+                is_full_interval = isclose(next_s - time_s, SAMPLE_INTERVAL_S, rel_tol=0.01)
+                live_ids = survivors.intersection(map(id, processes), map(id, next_processes))
+                if is_inside and is_full_interval and len(live_ids) >= state.manifest.quorum:
+                    raise ViolationError(
+                        "outages", f"a quorum was live at {time_s:.0f}, in an outage"
+                    )
+
+    def _sample_periodically(self):
+        self._election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
+        self.take_sample()
+
+    def take_sample(self):
+        """Record the live processes. A step of the clocks needs a sample just before it."""
+        world = self._election.world
+        time_s, live_processes = world.wall_time_origin_s + world.now_s, []
+        for host in self._election.list_honest_hosts():
+            if (node := host.program) is None:
+                continue
+            process = self._processes.setdefault(node, _Process(Counter(), world.now_s))
+            state = node.context.state
+            is_open = state.phase is Phase.OPEN and state.grace_ended_index is None
+            if (
+                not (host.is_running and node.context.replica.is_live and is_open)
+                or state.is_grace_blocked
+            ):
+                process.down_at_s = world.now_s
+                continue
+            live_processes.append(process)
+            if time_s > state.closes_at_s and world.now_s - process.down_at_s > MAX_CORRECTION_S:
+                scope = state.closes_at_s, state.recovery_digest
+                process.live_s[scope] += SAMPLE_INTERVAL_S
+                is_late = (
+                    process.live_s[scope] > state.manifest.grace_s * MAX_CLOCK_RATE + TOLERANCE_S
+                )
+                if is_late and not node.clock.has_grace_expired():
+                    self._late_servers.add(host.index)
+        self._samples.append((time_s, live_processes))

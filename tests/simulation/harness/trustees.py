@@ -1,0 +1,54 @@
+"""The production trustee on the simulated clock, network and disk."""
+
+from ruvera.errors import VerificationError
+from ruvera.trustee.keys import find_trustee_index
+from ruvera.trustee.trustee import Trustee
+from tests.simulation.harness.mirrors import SimulatedMirror, SimulatedMirrorNetwork
+
+
+class SimulatedTrusteeNetwork(SimulatedMirrorNetwork):
+    """Implements TrusteeNetwork. `rewrite_entry(payload)` makes the trustee lie; None drops it."""
+
+    def __init__(self, world, manifest, trustee_index):
+        super().__init__(world, manifest)
+        self.rewrite_entry = lambda payload: payload
+        self._trustee_index = trustee_index
+
+    async def fetch_shares(self, server, digests):
+        node = await self._connect(server, requires_readiness=True)
+        items = node.trustee_service.read_shares(self._trustee_index, tuple(digests))
+        return await self._respond(node, "fetch_shares", items)
+
+    async def submit_entry(self, server, payload):
+        node = await self._connect(server, requires_readiness=True)
+        if (payload := self.rewrite_entry(payload)) is None:
+            raise ConnectionResetError
+        reply = node.trustee_service.submit_entry(self._trustee_index, payload)
+        return await self._respond(node, "submit_entry", reply)
+
+    async def exchange_public_deposits(self, server, publics):
+        node = await self._connect(server, requires_readiness=True)
+        try:
+            digests = node.trustee_service.exchange_public_deposits(tuple(publics))
+        except VerificationError as error:
+            raise ConnectionError(str(error)) from error
+        return await self._respond(node, "exchange_public_deposits", digests)
+
+
+class SimulatedTrustee(SimulatedMirror):
+    """A machine that runs a trustee until the context exits. Its keys survive a wiped disk."""
+
+    def __init__(self, world, manifest, roll, identity):
+        super().__init__(world, manifest)
+        self.index = find_trustee_index(manifest, identity)
+        self.network = SimulatedTrusteeNetwork(world, manifest, self.index)
+        self.trustee = None
+        self._roll, self._identity = roll, identity
+
+    def _create_service(self, storage, rng):
+        self.trustee = Trustee(
+            self._manifest, self._roll, self._identity, storage, self.network, rng
+        )
+        self.mirror = self.trustee.mirror
+        self.mirror._listeners.append(self)
+        return self.trustee

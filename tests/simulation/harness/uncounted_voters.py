@@ -1,0 +1,74 @@
+"""Which voters are promised to be counted, and which known limit explains a loss."""
+
+from ruvera.election.deposit_entries import DepositVoided, SetOpened
+from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
+from tests.simulation.harness.election import SimulatedDevice, SimulatedElection
+from tests.simulation.harness.observers import list_entries
+
+# A member who stays this long under healthy servers is promised to be counted.
+PROMISED_STAY_S = 3
+PROMISED_STAY_ROUND_TRIP_COUNT = 6
+# After a fault, the servers and the devices' connections recover within this time.
+FAULT_AFTERMATH_S = 25
+# A reserve survives this many voided or undelivered deposits.
+PROMISED_RESERVE_MARGIN = 2
+UNEXPLAINED = "unexplained"
+
+
+def compute_promised_stay_s(rtt_ms: float) -> float:
+    """Return how long a member with a round trip of `rtt_ms` must stay."""
+    return PROMISED_STAY_S + PROMISED_STAY_ROUND_TRIP_COUNT * rtt_ms / 1000
+
+
+def classify_voters(election: SimulatedElection) -> dict[int, str]:
+    """Return "counted" or the cause of the loss, for each voter who is promised to be counted."""
+    state, devices = election.get_state(), [*election.reserve_devices, *election.devices]
+    voters = {item.row.voter_index for item in devices if _has_stayed(election, item)}
+    reserve_cause = _explain_short_reserve(election, len(voters))
+    voters -= {item.row.voter_index for item in devices if item.row.behavior != "honest"}
+
+    def classify_voter(voter: int) -> str:
+        if state.get_receipt_index(voter) is not None:
+            return "counted"
+        if reserve_cause and state.has_deposit(voter):
+            return reserve_cause
+        own_devices = [item for item in devices if item.row.voter_index == voter]
+        return "dropped" if _may_be_dropped(election, own_devices) else UNEXPLAINED
+
+    return {voter: classify_voter(voter) for voter in sorted(voters)}
+
+
+def _has_stayed(election: SimulatedElection, device: SimulatedDevice) -> bool:
+    row = device.row
+    if device.deposit_s is not None or device.has_receipt:
+        return True
+    if device.result is not None and device.result.reason in ("wrong_code", "not_open"):
+        return False
+    if row.vanish_at is not None or row.arrival_s >= election.close_s:
+        return False
+    if row.leave_after_s is None:
+        return not device.has_vanished
+    return row.leave_after_s >= compute_promised_stay_s(row.rtt_ms) and not any(
+        start_s - row.leave_after_s <= row.arrival_s <= end_s + FAULT_AFTERMATH_S
+        for start_s, end_s in election.fault_intervals_s
+    )
+
+
+def _explain_short_reserve(election: SimulatedElection, voter_count: int) -> str | None:
+    """Return the known limit that left too few exclusive deposits for a last set, if any."""
+    if any(entry.statements for entry in list_entries(election, SetOpened)):
+        return "reserve_spent"
+    if len(list_entries(election, DepositVoided)) > PROMISED_RESERVE_MARGIN:
+        return "reserve_voided"
+    return "too_few_voters" if voter_count < PROMISED_MIN_SET_SIZE else None
+
+
+def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice]) -> bool:
+    """Return whether a recovery has dropped the ballot after the voter's last device had left."""
+    if election.get_state().has_deposit(devices[0].row.voter_index):
+        return False
+    answered_devices = [item for item in devices if item.has_receipt or item.deposit_s is not None]
+    return bool(answered_devices) and any(
+        all(item.finish_s <= recovery.end_s for item in answered_devices)
+        for recovery in election.ledger.recoveries
+    )
