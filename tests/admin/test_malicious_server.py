@@ -164,6 +164,7 @@ async def test_one_server_cannot_present_a_dropped_receipt(ledger, bodies, run_c
     receipt = create_receipt(ledger, 4)
     bodies["/v1/receipts/3"] = [create_receipt(dropped_ledger, 3), NO_RECEIPT, NO_RECEIPT]
     bodies["/v1/receipts/4"] = [create_receipt(dropped_ledger, 4), receipt, receipt]
+    bodies["/v1/voted?start=3"] = [VotedPage(bytes(1))] * 3
     result = await asyncio.to_thread(run_command, "receipt --election election --voter 3", 1)
     assert "no saved ballot" in result.stderr
     async with ApiClient(ledger.manifest) as api:

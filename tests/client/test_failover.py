@@ -244,7 +244,7 @@ def test_server_that_redirects_to_itself_refuses_only_once(network):
 
 
 def test_only_server_of_the_preferred_region_cannot_lock_a_voter_out(network):
-    refusal = frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)
+    refusal = frames.Refused(frames.RefusalReason.WRONG_CODE)
     result = network.cast_ballot(
         lambda server: MockConnection([network.counted if server.region else refusal])
     )
@@ -257,13 +257,13 @@ def test_cast_after_a_failed_one_need_not_begin_in_the_preferred_region(network)
     def create_connection(server):
         if len(network.connections) % (network.ledger.manifest.fault_limit + 1) == 0:
             first_regions.append(server.region)
-        return MockConnection([frames.Refused(frames.RefusalReason.TOO_FEW_VOTERS)])
+        return MockConnection([frames.Refused(frames.RefusalReason.WRONG_CODE)])
 
     async def cast_repeatedly():
         client = network.create_client(create_connection)
         return {(await client.cast(0)).reason for _ in range(5)}
 
-    assert network.run_coroutine(cast_repeatedly()) == {"too_few_voters"}
+    assert network.run_coroutine(cast_repeatedly()) == {"wrong_code"}
     assert first_regions[0] == 0 and any(first_regions)
 
 

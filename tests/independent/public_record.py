@@ -37,8 +37,8 @@ class Ballot(NamedTuple):
 
 
 def decode_entry(index, payload, verdict):
-    rejection, unreserved_voters, is_dissolved, *conflicts = msgpack.decode(verdict)
-    skipped_voters = {item[0] for items in conflicts for item in items if item[1] != "reserved"}
+    rejection, unreserved_voters, is_dissolved, conflicts, *_ = [*msgpack.decode(verdict), []]
+    skipped_voters = {item[0] for item in conflicts if item[1] != "reserved"}
     tag, *fields = [rejection] if rejection == "malformed" else msgpack.decode(payload[1:])
     return Entry(
         index, tag, fields, rejection is None, is_dissolved, unreserved_voters, skipped_voters
