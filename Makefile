@@ -2,8 +2,10 @@
 PYTHON ?= python3 python3.13 python3.12 python3.11
 CHECK_VERSION := import sys; sys.exit(not (3, 11) <= sys.version_info < (3, 14))
 BIN := .venv/bin
+# These directories of tests/ simulate many elections or start servers.
+SLOW_TESTS := admin compatibility consensus deployment end_to_end independent node server simulation
 
-.PHONY: demo test test-python test-web lint install
+.PHONY: demo test test-fast test-python test-web lint install
 
 demo: .venv/installed
 	$(BIN)/ruvera demo
@@ -11,6 +13,10 @@ demo: .venv/installed
 install: .venv/installed
 
 test: test-python test-web
+
+test-fast: .venv/installed-dev web/node_modules/.package-lock.json
+	$(BIN)/pytest -q -n auto --dist worksteal $(SLOW_TESTS:%=--ignore=tests/%)
+	cd web && npm run test:unit
 
 test-python: .venv/installed-dev
 	$(BIN)/pytest -q -n auto --maxprocesses 12 --dist worksteal

@@ -11,7 +11,7 @@ so seven aborted sums can combine to `D + 11v` with `D` at most 10, which reveal
 A set needs some unexposed members for each member in its second sum, and 20 for each in a later one.
 The design proposed 2, to be replaced by 4 if six sums let servers guess more than 85% of ballots.
 
-`tests/privacy/inference.py` builds the largest tree of sums that 2,000,000 voters allow, and runs
+`tests/privacy/inference.py`, as of release 0.5.0, builds the largest tree of sums that 2,000,000 voters allow, and runs
 belief propagation over the integers. With 100,000 samples:
 
 | Sums of the target; of its companions | 2 and 20 | 3 and 20 | 4 and 20 |

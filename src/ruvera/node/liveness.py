@@ -85,11 +85,6 @@ class LivenessMonitor:
             self._unanswered_counts[server] = 0
             self._runtime.send(server, Ping())
 
-    def is_responsive(self, server: int) -> bool:
-        """Return whether `server`, which the caller keeps probing, is live and answers."""
-        age_s = self.get_pong_age_s(server)
-        return age_s < FAILURE_DETECTION_S and server in self._replica.live_servers
-
     def is_link_broken(self, server: int) -> bool:
         """Return whether `server` has answered no ping for longer than a live server can lag."""
         return self._unanswered_counts.get(server, 0) * PING_INTERVAL_S > MAX_LAG_S
