@@ -28,6 +28,7 @@ PAYLOAD_SIZE = 750
 SATURATION_RATE = 400
 VARIANTS = {
     "all-enabled": None,
+    "no-pacing": ("pacing.MAX_ROUND_INTERVAL_S", 0),
     "no-certificate-wait": ("leader.CERTIFICATE_WAIT_S", 0),
     "no-passive-servers": ("leader.FULL_ROUND_INTERVAL_S", 0),
     "no-deferred-submissions": ("submissions.MIN_ROUND_ENTRIES_TO_DEFER", inf),
@@ -45,7 +46,8 @@ def apply_variant(name: str) -> AbstractContextManager:
 def measure_variant(server_count: int, case: tuple[int, str, int]) -> str:
     """Return one line of figures for `case`: entries a second, a variant's name and a seed."""
     entries_per_s, name, seed = case
-    cluster = start_cluster(server_count, seed)
+    with apply_variant(name):
+        cluster = start_cluster(server_count, seed)
     world, leader, counts = cluster.world, cluster.find_leader(), Counter()
     world.conditions.jitter_fraction = 0.05
     if entries_per_s >= SATURATION_RATE:

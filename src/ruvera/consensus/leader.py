@@ -28,6 +28,7 @@ from ruvera.consensus.messages import (
     View,
     WritePending,
 )
+from ruvera.consensus.pacing import RoundPacer
 from ruvera.consensus.payloads import is_submittable
 from ruvera.consensus.relay import FanOut
 from ruvera.consensus.safety import Prefix, build_statement
@@ -91,6 +92,7 @@ class Leader:
         )
         self._detector = FailureDetector(context, self._voter_nonces, self.links)
         self._queue = SubmissionQueue(context.manifest.fault_limit)
+        self._pacer = RoundPacer(context.manifest.server_count)
         self._invalid_signer_nonces: dict[int, bytes] = {}
         self._silent_servers: frozenset[int] = frozenset()
         self._rounds: dict[int, _PendingRound] = {}
@@ -285,6 +287,7 @@ class Leader:
         if self._is_round_starting or not (has_new_certificate or self._queue.has_batch):
             return inf
         due_s = self._last_round_s + CERTIFICATE_WAIT_S if self._rounds else -inf
+        due_s = max(due_s, self._pacer.next_round_s)
         # A certificate waits for the next batch only if its own round would delay that batch.
         batch_delay_s = self._next_batch_s - self._context.clock.get_time_s()
         if self._queue.has_batch and (
@@ -308,6 +311,7 @@ class Leader:
         payloads = self._queue.take_batch() if now_s >= self._next_batch_s else ()
         if payloads:
             self._next_batch_s = now_s + BATCH_INTERVAL_S
+        self._pacer.record_round(now_s)
         self._last_round_s, self._round_timer_s, self._is_round_starting = now_s, inf, True
         certificate = self._certificate
         self.endorsements.request_endorsements(
