@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus import follower
 from ruvera.consensus.authentication import compute_content_digest
-from ruvera.consensus.endorsement import ENDORSEMENT_TIMEOUT_S
+from ruvera.consensus.endorsement_collector import ENDORSEMENT_TIMEOUT_S
 from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
 from ruvera.crypto.signing import VerifyingKey
 from ruvera.election.checkpoint import ServerSignature, pack_signatures, unpack_signatures

@@ -61,7 +61,7 @@ class ReplicaContext:
         self.manifest = manifest
         self.signing_key = signing_key
         self.machine = machine
-        self.peer_keys = PeerKeys(manifest, signing_key)
+        self.peer_keys = PeerKeys(manifest, signing_key, runtime.server_index)
         self.server_index = runtime.server_index
         self.peers = tuple(i for i in range(manifest.server_count) if i != self.server_index)
         self.clock = ActiveClock(runtime)
@@ -94,6 +94,7 @@ class ReplicaContext:
         self.matched_size = 0
         self.live_servers: tuple[int, ...] = ()
         self.lagging_servers: tuple[int, ...] = ()
+        self.surge_endorsers: tuple[int, ...] = ()
         self.is_quorum_stalled = False
         # The time on `clock` of the last Append, of any term, that this server sent or accepted.
         self.last_append_s = -inf

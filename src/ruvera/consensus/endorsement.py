@@ -2,35 +2,29 @@
 
 An endorser signs that a certificate is valid and that each payload is admissible. Neither depends
 on its log. The leader's signature on a round states the same, so with f endorsements one of the
-f + 1 signers is honest.
+f + 1 signers is honest. An honest leader knows it from its own checks, or from f + 1 endorsements.
 """
 
-from collections.abc import Callable, Sequence
-
-from ruvera.consensus.authentication import compute_content_digest
+from ruvera.consensus.authentication import compute_content_digest, hash_append
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
+from ruvera.consensus.messages import (
+    Append,
+    Endorsement,
+    EndorsementRequest,
+    PayloadPreview,
+    SignaturePreview,
+)
 from ruvera.consensus.payloads import verify_round_size
+from ruvera.consensus.submission_queue import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
 from ruvera.election.checkpoint import (
-    Checkpoint,
     ServerSignature,
     compute_checkpoint_digest,
-    pack_signatures,
     unpack_signatures,
     verify_checkpoint,
-    verify_server_signature,
     verify_server_signatures,
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-
-# The round then leaves unendorsed.
-ENDORSEMENT_TIMEOUT_S = 0.15
-# A large batch shows a load under which endorsers lag, and which 200 verifications would worsen.
-ENDORSEMENT_TIMEOUT_PER_ENTRY_S = 0.005
-MAX_ENDORSEMENT_TIMEOUT_S = 0.75
-# Endorsers get this share of a quorum's signatures early, while the farthest are under way.
-PREVIEW_SHARE = 0.8
 
 
 def uses_endorsers(manifest: Manifest) -> bool:
@@ -49,12 +43,44 @@ def is_endorsed(manifest: Manifest, append: Append, content_digest: bytes) -> bo
     return True
 
 
+def has_valid_mac(context: ReplicaContext, append: Append, content_digest: bytes) -> bool:
+    """Return whether `append.macs` prove to this server that the leader and f others signed it."""
+    if not append.macs or not append.endorsements:
+        return False
+    manifest = context.manifest
+    signers = (item.server_index for item in unpack_signatures(append.endorsements))
+    digests = dict.fromkeys(signers, content_digest)
+    digests[append.term % manifest.server_count] = hash_append(content_digest, append)
+    return (
+        len(digests) == manifest.fault_limit + 1
+        and max(digests) < manifest.server_count
+        and context.peer_keys.has_round_mac(append.macs, digests)
+    )
+
+
 class Endorser:
-    """The endorser's side. It keeps the verified signatures of the leader's last preview."""
+    """The endorser's side. It keeps what it has verified of the leader's previews."""
 
     def __init__(self, context: ReplicaContext) -> None:
         self._context = context
         self._verified_signatures: dict[bytes, set[ServerSignature]] = {}
+        self.discard_payloads()
+
+    def discard_payloads(self) -> None:
+        """Drop the previewed payloads."""
+        self._admissible_payloads: dict[int, bytes] = {}
+
+    def handle_payload_preview(self, sender: int, preview: PayloadPreview) -> None:
+        """Keep the admissible payloads of `preview`, within the limits of the leader's queue."""
+        context, payloads = self._context, self._admissible_payloads
+        if sender != context.term_owner:
+            return
+        verify_round_size(preview.payloads)
+        byte_count = sum(map(len, payloads.values()))
+        if len(payloads) < MAX_UNCOMMITTED_ENTRIES and byte_count < MAX_UNCOMMITTED_BYTES:
+            for number, payload in enumerate(preview.payloads, preview.first_number):
+                if context.machine.is_admissible(payload):
+                    payloads[number] = payload
 
     def handle_preview(self, sender: int, preview: SignaturePreview) -> None:
         """Verify the signatures of `preview`, or raise VerificationError."""
@@ -70,73 +96,27 @@ class Endorser:
         context, certificate = self._context, request.certificate
         if sender != context.term_owner:
             return
-        verify_round_size(request.payloads)
+        payloads = self._take_payloads(request)
+        if payloads is None:
+            return  # A preview was lost, or had an inadmissible payload.
+        verify_round_size(payloads)
         if certificate is not None:
             digest = compute_checkpoint_digest(context.manifest.digest, certificate)
             verified = self._verified_signatures.get(digest, ())
             verify_checkpoint(context.manifest, certificate, verified)
-        if not all(map(context.machine.is_admissible, request.payloads)):
+        unchecked_payloads = (item for item in request.payloads if isinstance(item, bytes))
+        if not all(map(context.machine.is_admissible, unchecked_payloads)):
             raise VerificationError(f"server {sender} asks to endorse an inadmissible entry")
-        digest = compute_content_digest(context.manifest, certificate, request.payloads)
-        context.runtime.send(sender, Endorsement(digest, context.signing_key.sign(digest)))
+        digest = compute_content_digest(context.manifest, certificate, payloads)
+        macs = context.peer_keys.compute_round_macs(digest)
+        context.runtime.send(sender, Endorsement(digest, context.signing_key.sign(digest), macs))
 
-
-class EndorsementCollector:
-    """The leader's side. It has one request outstanding at a time."""
-
-    def __init__(self, context: ReplicaContext) -> None:
-        self._context = context
-        self._digest = b""
-        self._signatures: dict[int, bytes] = {}
-        self._on_finished: Callable[[bytes | None], None] | None = None
-        self._previewed_endorsers: Sequence[int] = ()
-
-    def send_preview(self, certificate: Checkpoint, endorsers: Sequence[int]) -> None:
-        """Send `endorsers` the incomplete `certificate`, and ask the same ones next."""
-        self._previewed_endorsers = endorsers
-        self._context.runtime.broadcast(endorsers, SignaturePreview(certificate))
-
-    def request_endorsements(
-        self,
-        certificate: Checkpoint | None,
-        payloads: tuple[bytes, ...],
-        endorsers: Sequence[int],
-        on_finished: Callable[[bytes | None], None],
-    ) -> None:
-        """Call `on_finished` with f packed endorsements, or with None. It may be at once."""
-        runtime, manifest = self._context.runtime, self._context.manifest
-        endorsers, self._previewed_endorsers = self._previewed_endorsers or endorsers, ()
-        if not uses_endorsers(manifest) or len(endorsers) < manifest.fault_limit:
-            on_finished(None)
-        elif manifest.fault_limit == 0:
-            on_finished(b"")
-        else:
-            self._digest = compute_content_digest(manifest, certificate, payloads)
-            self._signatures = {}
-            signatures = self._signatures
-            self._on_finished = on_finished
-            runtime.broadcast(endorsers, EndorsementRequest(certificate, payloads))
-            timeout_s = ENDORSEMENT_TIMEOUT_S + ENDORSEMENT_TIMEOUT_PER_ENTRY_S * len(payloads)
-            runtime.call_later(
-                min(timeout_s, MAX_ENDORSEMENT_TIMEOUT_S), lambda: self._expire_request(signatures)
-            )
-
-    def handle_endorsement(self, sender: int, message: Endorsement) -> None:
-        """Count `message` if it answers the outstanding request."""
-        context = self._context
-        is_expected = self._on_finished is not None and message.digest == self._digest
-        if is_expected and sender != context.server_index:
-            verify_server_signature(context.manifest, sender, message.digest, message.signature)
-            self._signatures[sender] = message.signature
-            if len(self._signatures) == context.manifest.fault_limit:
-                items = [ServerSignature(*item) for item in self._signatures.items()]
-                self._finish_request(pack_signatures(items))
-
-    def _expire_request(self, signatures: dict[int, bytes]) -> None:
-        if signatures is self._signatures:
-            self._finish_request(None)
-
-    def _finish_request(self, endorsements: bytes | None) -> None:
-        on_finished, self._on_finished = self._on_finished, None
-        if on_finished is not None:
-            on_finished(endorsements)
+    def _take_payloads(self, request: EndorsementRequest) -> tuple[bytes, ...] | None:
+        """Resolve the numbers in `request`. Batches keep their order, so earlier ones expire."""
+        previewed = self._admissible_payloads
+        last_number = max([item for item in request.payloads if isinstance(item, int)], default=-1)
+        self._admissible_payloads = {i: item for i, item in previewed.items() if i > last_number}
+        try:
+            return tuple([x if isinstance(x, bytes) else previewed[x] for x in request.payloads])
+        except KeyError:
+            return None

@@ -4,9 +4,13 @@ from collections.abc import Sequence
 from math import inf
 from typing import NamedTuple
 
-from ruvera.consensus.authentication import verify_append, verify_view_signatures
+from ruvera.consensus.authentication import (
+    compute_content_digest,
+    verify_append,
+    verify_view_signatures,
+)
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.endorsement import is_endorsed
+from ruvera.consensus.endorsement import has_valid_mac, is_endorsed
 from ruvera.consensus.errors import SupersededError
 from ruvera.consensus.log import NO_VERDICT
 from ruvera.consensus.messages import (
@@ -23,6 +27,13 @@ from ruvera.errors import VerificationError
 
 MAX_BUFFERED_ROUNDS = 64
 PEAK_DECAY_FACTOR = 0.98
+
+
+class RoundContent(NamedTuple):
+    """The content `digest` of an authentic Append, and whether a MAC proved its endorsements."""
+
+    digest: bytes
+    has_valid_mac: bool
 
 
 class _Round(NamedTuple):
@@ -48,22 +59,28 @@ class Follower:
         self._buffer: dict[tuple[int, int, int], _Round] = {}
         self._verified_certificate: Checkpoint | None = None
 
-    def verify_message(self, append: Append) -> bytes:
-        """Require a well-formed `append` of its term's owner, and return its content digest."""
+    def verify_message(self, append: Append) -> RoundContent:
+        """Require a well-formed `append` of its term's owner."""
         context = self._context
-        content_digest = verify_append(context.manifest, append)
+        digest = compute_content_digest(context.manifest, append.certificate, append.payloads)
+        content = RoundContent(digest, has_valid_mac(context, append, digest))
+        if not content.has_valid_mac:
+            verify_append(context.manifest, append, digest)
         verify_round_size(append.payloads)
         self._verify_server_list(append.live_servers, context.live_servers)
         self._verify_server_list(append.lagging_servers, context.lagging_servers)
-        return content_digest
+        self._verify_server_list(append.surge_endorsers, context.surge_endorsers)
+        if len(append.surge_endorsers) > 2 * context.manifest.fault_limit + 1:
+            raise VerificationError("a round may name at most 2f + 1 surge_endorsers")
+        return content
 
-    def handle_append(self, sender: int, append: Append, content_digest: bytes) -> None:
+    def handle_append(self, sender: int, append: Append, content: RoundContent) -> None:
         """Handle a verified round that `sender`, the leader or a relay, delivered."""
         context = self._context
         if not self._accept_leader(sender, append):
             return
         try:
-            item = _Round(sender, append, self._verify_content(append, content_digest))
+            item = _Round(sender, append, self._verify_content(append, content))
         except VerificationError as error:
             context.suspect_leader(f"its round has an invalid certificate or endorsement: {error}")
             return
@@ -77,6 +94,7 @@ class Follower:
                 len(append.payloads), PEAK_DECAY_FACTOR * context.peak_round_entry_count
             )
             context.lagging_servers = append.lagging_servers
+            context.surge_endorsers = append.surge_endorsers
             context.is_quorum_stalled = append.is_quorum_stalled
         self.leader_size = max(self.leader_size, append.size)
         self.leader_committed_size = max(self.leader_committed_size, append.committed_size)
@@ -181,10 +199,10 @@ class Follower:
             raise VerificationError(f"the votes for term {append.term} do not support its base")
         return True
 
-    def _verify_content(self, append: Append, content_digest: bytes) -> bool:
+    def _verify_content(self, append: Append, content: RoundContent) -> bool:
         """Verify the certificate of `append`, and return whether endorsers have checked it all."""
         manifest, certificate = self._context.manifest, append.certificate
-        is_prevalidated = is_endorsed(manifest, append, content_digest)
+        is_prevalidated = content.has_valid_mac or is_endorsed(manifest, append, content.digest)
         if certificate is not None:
             if certificate.term != append.term:
                 raise VerificationError(f"its term is {certificate.term}, expected {append.term}")

@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.campaign import FirstRound
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.endorsement import PREVIEW_SHARE, EndorsementCollector, uses_endorsers
+from ruvera.consensus.endorsement import uses_endorsers
+from ruvera.consensus.endorsement_collector import PREVIEW_SHARE, Batch, EndorsementCollector
 from ruvera.consensus.links import LinkMonitor
 from ruvera.consensus.liveness import MAX_WRITE_WAIT_S, QUORUM_TIMEOUT_S, FailureDetector
 from ruvera.consensus.log import NO_VERDICT
@@ -82,7 +83,6 @@ class Leader:
     def __init__(
         self, context: ReplicaContext, first_round: FirstRound, relay_group_size: int
     ) -> None:
-        self.endorsements = EndorsementCollector(context)
         self._context = context
         self._first_round = first_round
         self._voter_nonces = {vote.server: vote.nonce for vote in first_round.view.votes}
@@ -92,6 +92,7 @@ class Leader:
         )
         self._detector = FailureDetector(context, self._voter_nonces, self.links)
         self._queue = SubmissionQueue(context.manifest.fault_limit)
+        self.endorsements = EndorsementCollector(context, self._queue, self._list_endorsers)
         self._pacer = RoundPacer(context.manifest.server_count)
         self._invalid_signer_nonces: dict[int, bytes] = {}
         self._silent_servers: frozenset[int] = frozenset()
@@ -173,6 +174,7 @@ class Leader:
         context.is_quorum_stalled = self._detector.is_quorum_stalled(context.live_servers, now_s)
         silent_servers = self._detector.list_silent_servers(now_s, self._round_duration_s)
         self._silent_servers = frozenset(silent_servers)
+        self.endorsements.update_surge(now_s)
         is_idle = self._round_timer_s == inf
         is_due = is_idle and now_s - context.last_append_s >= HEARTBEAT_INTERVAL_S
         if is_due or context.live_servers != previous_live_servers:
@@ -197,9 +199,7 @@ class Leader:
 
     def enqueue_payload(self, sender: int, payload: bytes) -> None:
         """Queue `payload`, unless it is a retry or inadmissible, or the queue is full."""
-        if self._queue.has_capacity(sender, payload) and self._context.machine.is_admissible(
-            payload
-        ):
+        if self._queue.has_capacity(sender, payload) and self.endorsements.admit_payload(payload):
             self._queue.add_payload(sender, payload)
             self._schedule_round()
 
@@ -227,8 +227,10 @@ class Leader:
         manifest = self._context.manifest
         if uses_endorsers(manifest) and len(pending.signatures) >= PREVIEW_SHARE * manifest.quorum:
             pending.is_previewed = True
-            endorsers = self._detector.list_endorsers(self._silent_servers)
-            self.endorsements.send_preview(pending.build_certificate(), endorsers)
+            self.endorsements.send_preview(pending.build_certificate())
+
+    def _list_endorsers(self) -> list[int]:
+        return self._detector.list_endorser_candidates(self._silent_servers)
 
     def _is_eligible(self, item: Acknowledgement) -> bool:
         log = self._context.log
@@ -313,23 +315,12 @@ class Leader:
             self._next_batch_s = now_s + BATCH_INTERVAL_S
         self._pacer.record_round(now_s)
         self._last_round_s, self._round_timer_s, self._is_round_starting = now_s, inf, True
-        certificate = self._certificate
-        self.endorsements.request_endorsements(
-            certificate,
-            payloads,
-            self._detector.list_endorsers(self._silent_servers),
-            lambda endorsements: self._send_round(certificate, payloads, endorsements),
-        )
+        self.endorsements.request_endorsements(self._certificate, payloads, self._send_round)
 
-    def _send_round(
-        self,
-        certificate: Checkpoint | None,
-        payloads: tuple[bytes, ...],
-        endorsements: bytes | None,
-    ) -> None:
+    def _send_round(self, batch: Batch) -> None:
         if self._is_stopped:
             return
-        context = self._context
+        context, certificate, payloads = self._context, batch.certificate, batch.payloads
         now_s = context.clock.get_time_s()
         # If a certificate is overdue, the fastest servers may have failed.
         is_steady = certificate is not self._announced_certificate and not self._rounds
@@ -345,10 +336,10 @@ class Leader:
             payloads,
             self._round_number if needs_signatures else 0,
             certificate=certificate,
-            endorsements=endorsements,
+            endorsements=batch.endorsements,
             passive_servers=passive_servers,
         )
-        self._send_to_followers(append)
+        self._send_to_followers(self.endorsements.attach_macs(append, batch))
         # Messages leave only when this callback returns. Deferring the local append lets the
         # followers judge and fsync in parallel with the leader.
         context.runtime.call_later(0.0, lambda: self._finish_round(append))
@@ -415,5 +406,6 @@ class Leader:
             endorsements=endorsements,
             passive_servers=passive_servers,
             is_quorum_stalled=context.is_quorum_stalled,
+            surge_endorsers=context.surge_endorsers,
         )
         return sign_append(context.manifest, context.signing_key, append)

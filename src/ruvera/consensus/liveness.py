@@ -1,7 +1,6 @@
 """The leader's failure detector."""
 
 from collections.abc import Collection
-from heapq import nsmallest
 from math import ceil, inf
 
 from ruvera.consensus.context import ReplicaContext
@@ -132,12 +131,12 @@ class FailureDetector:
         servers = [server for server in self._context.live_servers if server not in silent_servers]
         return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
 
-    def list_endorsers(self, silent_servers: Collection[int]) -> list[int]:
-        """Return the 2f live peers that acknowledge soonest, so that f of them are honest."""
+    def list_endorser_candidates(self, silent_servers: Collection[int]) -> list[int]:
+        """Return the live peers that acknowledge, in ascending order of their delay."""
         context = self._context
         excluded = {*silent_servers, context.server_index}
         servers = [server for server in context.live_servers if server not in excluded]
-        return nsmallest(2 * context.manifest.fault_limit, servers, key=self._lag_s.__getitem__)
+        return sorted(servers, key=self._lag_s.__getitem__)
 
     def list_silent_servers(self, now_s: float, round_duration_s: float) -> list[int]:
         """Return the peers whose acknowledgement is overdue, given the last round's duration."""

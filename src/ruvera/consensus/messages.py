@@ -9,6 +9,8 @@ from ruvera.serialization import Bytes32, Index, Record, Signature, Term
 
 NONCE_SIZE = 16
 MAC_SIZE = 16
+# Each round carries one for every server.
+ROUND_MAC_SIZE = 12
 MAX_FETCH_BYTES = 1024 * 1024
 
 Nonce = Annotated[bytes, Meta(max_length=NONCE_SIZE)]
@@ -171,7 +173,9 @@ class Append(Record, frozen=True, tag="ledger.append"):
     A `round_number` above 0 asks for a signature that prepares `size` and commits what
     `certificate` has prepared. `passive_servers` judge this round, but write and acknowledge it
     only together with a later one. `is_quorum_stalled` says that `live_servers` are no quorum only
-    because of servers that wait for their disks.
+    because of servers that wait for their disks. `surge_endorsers` take no other role if possible.
+
+    `macs` spare the receiver the checks of `signature` and `endorsements`; see `PeerKeys`.
     """
 
     term: Term
@@ -188,7 +192,9 @@ class Append(Record, frozen=True, tag="ledger.append"):
     endorsements: bytes | None = None
     passive_servers: tuple[Index, ...] = ()
     is_quorum_stalled: bool = False
+    surge_endorsers: tuple[Index, ...] = ()
     signature: bytes = b""
+    macs: bytes = b""
 
     @property
     def size(self) -> int:
@@ -202,18 +208,26 @@ class SignaturePreview(Record, frozen=True, tag="ledger.preview"):
     certificate: Checkpoint
 
 
-class EndorsementRequest(Record, frozen=True, tag="ledger.endorse"):
-    """Asks the receiver to check the signatures in the leader's next round."""
+class PayloadPreview(Record, frozen=True, tag="ledger.payload_preview"):
+    """Queued `payloads` for an endorser to check early, numbered from `first_number` on."""
 
-    certificate: Checkpoint | None
+    first_number: Annotated[int, Meta(ge=0)]
     payloads: tuple[bytes, ...]
 
 
+class EndorsementRequest(Record, frozen=True, tag="ledger.endorse"):
+    """Asks the receiver to check the leader's next round. An int names a previewed payload."""
+
+    certificate: Checkpoint | None
+    payloads: tuple[bytes | int, ...]
+
+
 class Endorsement(Record, frozen=True, tag="ledger.endorsement"):
-    """The sender's signature on the content `digest` of an EndorsementRequest."""
+    """The sender's signature and MACs on the content `digest` of an EndorsementRequest."""
 
     digest: Bytes32
     signature: Signature
+    macs: bytes = b""
 
 
 class Acknowledgement(Record, frozen=True):

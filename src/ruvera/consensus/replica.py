@@ -12,7 +12,7 @@ from ruvera.consensus.disk_monitor import SLOW_WRITE_S
 from ruvera.consensus.duplicates import handle_superseded, report_successor
 from ruvera.consensus.endorsement import Endorser
 from ruvera.consensus.errors import FORK_REMEDY
-from ruvera.consensus.follower import Follower
+from ruvera.consensus.follower import Follower, RoundContent
 from ruvera.consensus.forks import ForkDetector, handle_proof_request
 from ruvera.consensus.leader import Leader
 from ruvera.consensus.links import LinkProbe, LinkReply
@@ -32,6 +32,7 @@ from ruvera.consensus.messages import (
     LockOffer,
     LockRequest,
     OfferSent,
+    PayloadPreview,
     PreVoteRequest,
     RejoinRequest,
     RelayRequest,
@@ -111,6 +112,7 @@ class Replica:
             self._step_down,
             self._follower.reset_term_state,
             self._relay.discard_batch,
+            endorser.discard_payloads,
             self._catch_up.reset_term_state,
             self._view_change.cancel_campaign,
         ]
@@ -128,6 +130,7 @@ class Replica:
         self._subscribe(LinkReply, self._handle_link_reply)
         self._subscribe(Append, self._handle_append)
         self._subscribe(SignaturePreview, endorser.handle_preview)
+        self._subscribe(PayloadPreview, endorser.handle_payload_preview)
         self._subscribe(EndorsementRequest, endorser.handle_request)
         self._subscribe(Endorsement, self._handle_endorsement)
         self._subscribe(RelayRequest, self._handle_relay_request)
@@ -227,6 +230,11 @@ class Replica:
     def lagging_servers(self) -> tuple[int, ...]:
         """The sorted servers that have a slow disk, or that are live and acknowledge late."""
         return self._context.lagging_servers
+
+    @property
+    def surge_endorsers(self) -> tuple[int, ...]:
+        """The sorted servers that check every entry of a surge. Otherwise there are none."""
+        return self._context.surge_endorsers
 
     @property
     def required_server_count(self) -> int:
@@ -454,18 +462,18 @@ class Replica:
     def _handle_append(self, sender: int, append: Append) -> None:
         self._follow_leader(sender, append, self._follower.verify_message(append))
 
-    def _follow_leader(self, sender: int, append: Append, content_digest: bytes) -> None:
+    def _follow_leader(self, sender: int, append: Append, content: RoundContent) -> None:
         if self._lock_transfer.may_follow_leader():
-            self._follower.handle_append(sender, append, content_digest)
+            self._follower.handle_append(sender, append, content)
             self._catch_up.schedule_gap_check()
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
         context, append = self._context, request.message
-        content_digest = self._follower.verify_message(append)
+        content = self._follower.verify_message(append)
         self._relay.forward_request(request)
         # Deferred, so that the forwarded copies leave before this server applies the round.
         context.runtime.call_later(
-            0.0, lambda: self._follow_leader(context.server_index, append, content_digest)
+            0.0, lambda: self._follow_leader(context.server_index, append, content)
         )
 
     def _handle_acknowledgements(self, sender: int, batch: AcknowledgementBatch) -> None:
