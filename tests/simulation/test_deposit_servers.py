@@ -198,14 +198,21 @@ def test_trustees_supply_the_deposits_that_every_server_has_lost(election):
     assert election.list_set_voters() == list(range(10))
 
 
-def test_a_copy_with_an_invalid_signature_is_not_stored(election):
+@pytest.mark.parametrize("part", ["signature", "proof", "shares"])
+def test_a_copy_with_an_invalid_part_is_not_stored(election, part):
     add_depositors(election, 1)
     ((digest, observed),) = election.deposits.deposits.items()
     node = election.world.hosts[1].program
     node.deposits.table.erase_all()
     record_messages(election, DepositCopies, lambda item: item.deposits == (observed.frame,))
     node.deposits.copier.fetch_deposits([node.context.state.deposits.get_deposit(0)])
-    forged = replace(observed.frame, public=replace(observed.frame.public, signature=bytes(64)))
+    frame, public = observed.frame, observed.frame.public
+    ballot = replace(public.join.ballot, pad_proof=public.join.ballot.pad_proof[::-1])
+    forged = {
+        "signature": replace(frame, public=replace(public, signature=bytes(64))),
+        "proof": replace(frame, public=replace(public, join=replace(public.join, ballot=ballot))),
+        "shares": replace(frame, shares=frame.shares[::-1]),
+    }[part]
     election.world.hosts[0].runtime.send(1, DepositCopies((forged,)))
     election.world.run_for(15)
     assert not node.deposits.table.has_deposit(digest)

@@ -31,7 +31,7 @@ from ruvera.crypto.signing import SigningKey, verify_signature
 from ruvera.crypto.vector_sharing import PreparedPolynomial
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
 from ruvera.protocol.frames import Deposit, Join, PublicDeposit
 from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballot
 from ruvera.protocol.shares import get_share
@@ -160,6 +160,15 @@ def verify_deposit(
     """Verify all that a server can: the public part, and that it names the encrypted shares."""
     verify_deposit_shares(manifest, deposit)
     return verify_public_deposit(manifest, election_key, deposit.public, voter_key, verified_joins)
+
+
+def verify_deposit_copy(manifest: Manifest, deposit: Deposit, digest: bytes) -> None:
+    """Verify the parts of `deposit` that its `digest` omits. An honest server verified the rest."""
+    public, header = deposit.public, deposit.public.join.header
+    if compute_ballot_digest(public.join.ballot) != header.ballot_digest:
+        raise VerificationError(f"ballot of voter {header.voter_index} differs from ballot_digest")
+    verify_deposit_shares(manifest, deposit)
+    verify_signature(header.signing_key, digest, public.signature)
 
 
 def verify_deposit_shares(manifest: Manifest, deposit: Deposit) -> None:

@@ -20,10 +20,9 @@ from ruvera.node.context import NodeContext
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.holder import compute_max_batch_size
 from ruvera.node.deposits.messages import DepositCopies, DepositCopyRequest
-from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.node.token_bucket import TokenBucket
-from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit_copy
 from ruvera.runtime import ConditionalTimer, call_periodically
 
 COPY_DELAY_S = ROUND_TIMEOUT_S
@@ -174,7 +173,7 @@ class DepositCopier:
         for deposit in message.deposits[:MAX_DEPOSIT_BATCH_COUNT]:
             digest = compute_deposit_digest(context.manifest.digest, deposit.public)
             if digest in self._searches:
-                summarize_deposit(context, deposit)  # The digest omits `signature`.
+                verify_deposit_copy(context.manifest, deposit, digest)
                 deposits[digest] = deposit
         for digest in deposits:
             del self._searches[digest]

@@ -72,7 +72,7 @@ class CastScheduler:
         Once the queue can replace every admitted cast, a connection only lengthens it.
         See journal/decisions/surge-goodput.md.
         """
-        if self._load.is_shedding_leader() and self._placement.is_surging():
+        if self._load.is_shedding_voters() and self._placement.is_surging():
             return MIN_CONNECTION_RATE
         if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
             return inf
@@ -97,7 +97,7 @@ class CastScheduler:
             or not self.is_overloaded
         ):
             self._admit_cast(cast)
-        elif self._load.is_shedding_leader():
+        elif self._load.is_shedding_voters():
             session.redirect()
         else:
             self._queue_cast(cast, self._queue.estimate_drain_s(cast.arrived_s))
@@ -157,7 +157,7 @@ class CastScheduler:
         return bool(cast.hello.cluster_id or state.get_reserving_cluster(cast.voter_index))
 
     def _accepts_voters(self) -> bool:
-        return self._availability.is_available() and not self._load.is_shedding_leader()
+        return self._availability.is_available() and not self._load.is_shedding_voters()
 
     def _hold_or_redirect(self, cast: Cast) -> None:
         if cast.hello.cluster_id is not None and self.should_dissolve(cast):

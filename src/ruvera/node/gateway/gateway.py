@@ -283,7 +283,7 @@ class Gateway:
             self._idle.send_updates()
         if not self._availability.is_available():
             self._redirect_sessions(self._runtime.get_monotonic_s())
-        elif self._idle and self.load.is_shedding_leader():
+        elif self._idle and self.load.is_shedding_voters():
             for session in list(islice(self._idle.open_frames, MAX_REFERRALS_PER_TICK)):
                 session.redirect(server_index=self._placement.select_gateway())
         self._admitted.check_servers()

@@ -37,9 +37,11 @@ class LoadControl:
         self._availability = availability
         self._admitted = admitted
 
-    def is_shedding_leader(self) -> bool:
-        """Return whether this server leads, and other gateways can take its voters."""
-        return self._context.replica.is_leader and self._placement.is_exempt()
+    def is_shedding_voters(self) -> bool:
+        """Return whether rounds wait for this server, and other gateways can take its voters."""
+        replica = self._context.replica
+        is_endorser = self._context.runtime.server_index in replica.surge_endorsers
+        return (replica.is_leader or is_endorser) and self._placement.is_exempt()
 
     def update_heartbeat_policy(self) -> None:
         """Derive `heartbeat_policy` from the current load and availability."""
@@ -56,7 +58,7 @@ class LoadControl:
     def adjust_limit(self) -> None:
         """Pass one sample of congestion to the concurrency limit."""
         voter_count, lag_s = len(self._admitted), self.event_loop_lag_s
-        if self.is_shedding_leader():
+        if self.is_shedding_voters():
             self.limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.

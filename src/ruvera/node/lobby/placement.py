@@ -31,6 +31,8 @@ CLUSTER_RATE_PER_LOBBY = 16
 MIN_SERVERS_PER_LOBBY = 4
 # In a smaller region, the leader's share of the clusters would overload the other servers.
 MIN_REGION_SIZE_TO_EXEMPT_LEADER = 5
+# The same holds for a surge's endorsers, if they are more than this share of their region.
+MAX_EXEMPT_ENDORSER_SHARE = 0.25
 # The CPU time of a cluster's gateways and coordinator, in units of one attester's. It includes
 # their packets; see journal/decisions/ballot-cpu.md.
 COORDINATION_COST = 9.0
@@ -213,7 +215,7 @@ class Placement:
         return sorted(holders, key=avoided.__contains__)[:count]
 
     def is_exempt(self) -> bool:
-        """Return whether this server takes no role, because it leads, is slow or is not live."""
+        """Return whether this server takes no role, because it leads, endorses or has failed."""
         return self._context.runtime.server_index not in self._get_workers(self._own_region)
 
     def is_surging(self) -> bool:
@@ -256,11 +258,12 @@ class Placement:
         return self._workers.get(region) or self._workers[min(self._workers)]
 
     def _refresh_workers(self) -> None:
-        """Group the usable servers by region. The leader is last, or omitted in a large one."""
+        """Group the usable servers by region. A large one omits the leader and the endorsers."""
         replica = self._context.replica
         excluded = self._context.liveness.exempt_servers | self._context.state.suspended_servers
         turn = self.get_turn()
-        view = (turn, replica.live_servers, replica.leader_index, excluded)
+        endorsers = replica.surge_endorsers
+        view = (turn, replica.live_servers, replica.leader_index, endorsers, excluded)
         if view == self._view:
             return
         self._view = view
@@ -273,6 +276,9 @@ class Placement:
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
             if is_large and workers[-1] == replica.leader_index:
                 workers.pop()
+            others = [server for server in workers if server not in endorsers]
+            if len(others) >= (1 - MAX_EXEMPT_ENDORSER_SHARE) * len(workers):
+                workers[:] = others
         self._root = root = self.select_root(turn, chain(*self._workers.values()))
         # As its region's first lobby, the root has clustermates for the voters that it is handed.
         self._workers[self._regions[root]].sort(key=lambda server: server != root)
