@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.consensus.endorsement_collector import Batch
 from ruvera.consensus.errors import SupersededError
 from ruvera.consensus.messages import PreVoteRequest, RejoinRequest, Superseded
 from ruvera.election.entries import Rejoined, encode_entry
@@ -55,7 +56,7 @@ def test_leader_can_neither_forge_nor_replay_a_rejoined_entry():
     cluster.wait_until_live()
     forged = Rejoined(victim, b"forged", cluster.get_context(victim).nonce, bytes(64))
     cluster.get_replica(leader)._leader._send_round(
-        None, (encode_entry(forged), *earlier_payloads), None
+        Batch(None, (encode_entry(forged), *earlier_payloads))
     )
     cluster.world.run_for(3)
     assert cluster.get_replica(victim).is_live
