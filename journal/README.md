@@ -18,6 +18,7 @@ Models wrote every review here; none is an expert audit.
 - [Readiness covers the browser certificate](decisions/browser-certificates.md)
 - [Computation in the browser](decisions/browser-computation.md)
 - [A browser as a device](decisions/browser-device.md)
+- [Cancelling](decisions/cancelling.md)
 - [Ed25519 lists or BLS aggregates in checkpoints](decisions/checkpoint-signatures.md)
 - [The client's transport and failover](decisions/client-transport.md)
 - [Close, decryption and the sampled audit](decisions/close-and-audit.md)
@@ -29,6 +30,7 @@ Models wrote every review here; none is an expert audit.
 - [The path from the roster to the leader](decisions/critical-path.md)
 - [Commitments and proofs](decisions/crypto-primitives.md)
 - [Fixed against adaptive grace](decisions/deal-grace.md)
+- [Deployment tools](decisions/deployment-tools.md)
 - [How the servers record deposits and assemble sets](decisions/deposit-holders.md)
 - [The deposit's format and the device's rules](decisions/deposits.md)
 - [Deterministic simulation, and the bugs it found](decisions/deterministic-simulation.md)
@@ -79,6 +81,7 @@ Models wrote every review here; none is an expert audit.
 - [The page's storage is a log of revisions](decisions/page-storage.md)
 - [Vector ballots in the browser](decisions/page-vector-ballots.md)
 - [Placing coordinators and attesters](decisions/placement.md)
+- [Postal votes](decisions/postal-votes.md)
 - [Privacy tests and fuzzing](decisions/privacy-tests-and-fuzzing.md)
 - [Where the cluster protocol departs from the starting design](decisions/protocol-departures.md)
 - [What a replica believes](decisions/proved-authority.md)
@@ -89,6 +92,7 @@ Models wrote every review here; none is an expert audit.
 - [The time to replay a ledger](decisions/replay-time.md)
 - [Replayed joins](decisions/replayed-joins.md)
 - [Report expiry, and 33 liveness failures](decisions/report-expiry.md)
+- [A dropped set is restored, and never summed anew](decisions/restored-sets.md)
 - [Roles on as few servers as the load needs](decisions/roles-on-few-servers.md)
 - [Voting codes and the roll import](decisions/roll-and-codes.md)
 - [A rollback of all servers is reported by whoever holds a checkpoint](decisions/rollback-reports.md)
@@ -107,6 +111,7 @@ Models wrote every review here; none is an expert audit.
 - [Slow devices: separate queues, batches, or nothing](decisions/slow-devices.md)
 - [A region's return, and a successor that resumes](decisions/standby-and-return.md)
 - [The lobby of an election with trustees](decisions/standing-lobby.md)
+- [One start-up mode](decisions/startup-mode.md)
 - [The election state machine](decisions/state-machine.md)
 - [Keeping the ballot out of the stored state](decisions/stored-device-state.md)
 - [A stronger simulated adversary](decisions/stronger-adversary.md)
@@ -114,7 +119,9 @@ Models wrote every review here; none is an expert audit.
 - [Goodput at five times capacity](decisions/surge-goodput.md)
 - [Claiming tickets before a roster](decisions/ticket-claims.md)
 - [Time by ticks](decisions/ticks.md)
+- [Both bounds of the time](decisions/time-bounds.md)
 - [Whether aiofastnet and picows are worth their pins](decisions/transport-libraries.md)
+- [Trustees can hold a part of the election key](decisions/trustee-key-part.md)
 - [A trustee is a mirror that derives its duties from the ledger](decisions/trustee.md)
 - [Two-phase close, and consent to aborts](decisions/two-phase-close.md)
 - [The two-phase commit](decisions/two-phase-commit.md)
@@ -137,6 +144,7 @@ Models wrote every review here; none is an expert audit.
 - [Power loss on separate machines](measurements/power-loss.md)
 - [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)
 - [Vector ballots and the standing cluster at the peak, on 8 servers](measurements/standing-cluster-at-peak.md)
+- [The standing cluster on 200 servers](measurements/standing-cluster-on-200-servers.md)
 - [Smaller storage faults](measurements/storage-observations.md)
 - [Comparing latency policies in virtual time](measurements/virtual-latency.md)
 
@@ -152,7 +160,9 @@ Models wrote every review here; none is an expert audit.
 - [Leads of the ledger](reviews/leads-ledger.md)
 - [Leads on the lobby](reviews/leads-lobby.md)
 - [Leads about the tools and the evidence](reviews/leads-tools.md)
+- [Review of the wait for mirrors](reviews/mirror-wait.md)
 - [Ninth review of release 0.4.0](reviews/ninth-review.md)
+- [The unit tests of the deleted lobby](reviews/old-lobby-unit-tests.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
 - [The last checks of 0.5.0](reviews/release-0.5-checks.md)

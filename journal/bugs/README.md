@@ -30,11 +30,11 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K22 | partly fixed: an invented cluster's reports and absences (53c22bf), its marks for the first 1,000 ballots of the election and of the grace (795f782), and a second mark (K254). Open: a first mark in between, and marks by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
 | K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets (one failed attempt each); a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
 | K24 | fixed in 46bff6f | tests/protocol/test_outcomes.py::test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed; tests/simulation/test_outcomes.py::test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster | [k24-late-single-refusal](k24-late-single-refusal.md) |
-| K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, and two in test_proved_commits.py | [k25-malicious-holder](k25-malicious-holder.md) |
+| K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, two in test_proved_commits.py, test_repeated_recovery.py, and seed 733024 in test_malicious_simulation.py | [k25-malicious-holder](k25-malicious-holder.md) |
 | K26 | both reproduced attacks fixed in cc6d48b, and the delay until the leader is deposed in 78b9bcf. Open: a voter who reaches only omitted servers (xfail); different lists for different servers split the voters between two roots and delay them (xfail) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
 | K27 | a reservation without joins ends after 20 s (cc6d48b). Open (3 xfail): replayed joins; those 20 s in a short grace (seed 510082); a gateway that claims a queue (one failed attempt) | test_open_attacks.py::test_chosen_voter_is_counted_within_a_minute_in_steady_traffic, test_invented_clusters.py, test_lying_gateway.py::test_voter_leaves_a_gateway_that_withholds_its_ticket | [k27-chosen-voter](k27-chosen-voter.md) |
 | K28 | forged releases fixed in af386cc, forged denials in f3ff63a (by the Hello's gateway signature; Progress stays unsigned). open: the members' own gateway, which needs no forgery | test_forged_progress.py::test_forged_answers_do_not_split_a_cluster_in_which_half_have_released; xfail ::test_gateway_of_all_members_cannot_split_their_cluster | [k28-forged-progress](k28-forged-progress.md) |
-| K29 | pauses fixed; modified clients are a limit; open (xfail): the certified end under a malicious leader | test_false_pauses.py | [k29-false-pauses](k29-false-pauses.md), [ticks](../decisions/ticks.md) |
+| K29 | pauses fixed; modified clients are a limit; the certificate's latest end covers a malicious leader | test_false_pauses.py | [k29-false-pauses](k29-false-pauses.md), [time-bounds](../decisions/time-bounds.md) |
 | K30 | fixed for one false wait after a restart or short outage (0c53e21), and for earlier false reports with 60 s of the grace left (1e64194); no fix: a wait within a long outage, a reserve that leaves; open: false reports in a short grace (3 xfail), or repeated in the grace | test_lapsed_tickets.py::test_restart_or_earlier_outage_does_not_explain_an_overstated_wait, test_unavoidable_losses.py::test_voter_with_two_false_reports_is_counted_in_the_last_cluster | [k30-overstated-wait](k30-overstated-wait.md) |
 | K31 | spread downtime fixed in aa599de; one honest preemption in 34a9ed4; term claims reduced in a0e262c, and open: ignoring them excluded an honest server | tests/simulation/test_leader_monitor.py::test_one_honest_preemption_does_not_let_a_follower_depose_the_leader; test_false_pauses.py::test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader; tests/consensus/test_false_messages.py::test_claims_of_several_servers_share_one_limit (case 0 xfail) | [k31-forced-elections](k31-forced-elections.md) |
 | K32 | surplus reservations fixed in 5495f3e and 1db0986. open: a cluster whose members release without permits (accomplices, or clients of 0.4.0 on its own gateway); dropped tickets and rosters and a successor's stall (no proof of them exists; xfail for tickets and rosters) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended; xfail tests/simulation/test_unscored_sabotage.py | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
@@ -223,7 +223,7 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K215 | fixed in 7afa6de, e36c1bd | web/tests/unit/exposure-history.test.ts | [k215-timely-members-refused](k215-timely-members-refused.md) |
 | K216 | fixed in 8655ba2, ee2357d | tests/protocol/test_begin_time.py::test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree; tests/client/test_receipt_command.py | [k216-dropped-amendments](k216-dropped-amendments.md) |
 | K217 | fixed in f95bef3 | web/tests/browser/status-page.test.ts | [k217-status-after-sleep](k217-status-after-sleep.md) |
-| K218 | open (xfail), and worse than in 0.5.0: an outage's certified end can be early by the clocks' error | tests/node/test_ticks.py | [k218-slow-witnesses](k218-slow-witnesses.md), [ticks](../decisions/ticks.md) |
+| K218 | fixed: outages and the grace's end are certified as bounds | tests/node/test_ticks.py; test_clock_bounds.py | [k218-slow-witnesses](k218-slow-witnesses.md), [time-bounds](../decisions/time-bounds.md) |
 | K219 | fixed in b3fd78e: a handover made a replayed ticket pass as its gateway's (seed 1100542) | test_replayed_joins.py::test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket | [k219-replay-in-a-handover](k219-replay-in-a-handover.md) |
 | K220 | fixed in 91ac81e, 3ec945e, c45ce7a | tests/server/test_officer_api.py::test_acceptable_amendment_is_submitted_without_a_read_barrier; tests/client/test_amendment_submission.py::test_slow_read_asks_each_server_once | [k220-extension-on-slow-disks](k220-extension-on-slow-disks.md) |
 | K221 | the false reason is fixed in b439126. No fix possible for a new set, which overlaps a released one (xfail); the same set needs all of its members at once, and a prototype that restores the old subtotal loses its evidence | tests/simulation/test_dropped_voters.py; web/tests/browser/exposure.test.ts | [k221-dropped-voters](k221-dropped-voters.md) |
@@ -231,7 +231,7 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K223 | fixed in 803f923 | tests/admin/test_command_messages.py::test_commit_is_reported_if_the_output_is_on_a_full_disk | [k223-unreported-commit](k223-unreported-commit.md) |
 | K224 | headers and timeout fixed in 406bba7, parser errors in b66cac0; open after that attempt (xfail): the CPU of handshakes and WebSocket upgrades | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election, ::test_error_outside_the_routes_uses_the_budget | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
 | K225 | fixed in 404eee4 | tests/server/test_public_port.py::test_connections_with_large_buffers_evict_each_other | [k225-large-device-buffers](k225-large-device-buffers.md) |
-| K226 | no grace expires; open (xfail): two servers of five report a wrong time | tests/node/test_ticks.py | [k226-rebooted-fast-clocks](k226-rebooted-fast-clocks.md), [ticks](../decisions/ticks.md) |
+| K226 | fixed: servers use the lower bound, and warn `time_unknown` | tests/node/test_ticks.py; tests/server/test_status.py | [k226-rebooted-fast-clocks](k226-rebooted-fast-clocks.md), [time-bounds](../decisions/time-bounds.md) |
 | K227 | fixed in 803f923 | tests/admin/test_command_messages.py::test_reminder_list_notes_the_members_whom_another_copy_added | [k227-reminders-omit-added-members](k227-reminders-omit-added-members.md) |
 | K228 | fixed in 803f923 | tests/admin/test_command_messages.py::test_damaged_code_of_the_import_is_neither_valid_nor_exported | [k228-damaged-code-is-valid](k228-damaged-code-is-valid.md) |
 | K229 | fixed in 803f923 | tests/admin/test_command_messages.py::test_expired_grace_does_not_deny_the_time_for_an_extension | [k229-no-time-for-an-extension](k229-no-time-for-an-extension.md) |
@@ -289,3 +289,9 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K281 | fixed | tests/client/test_api.py::test_timeout_names_the_error_of_a_server_that_answered | [k281-timeout-hides-answers](k281-timeout-hides-answers.md), [lost-evidence](../decisions/lost-evidence.md) |
 | K282 | open, not traced | none: its seeds no longer show it | [k282-failing-seeds](k282-failing-seeds.md) |
 | K287 to K290 | fixed before any release: a malicious server or trustee could block a set, delete its evidence or spend the reserve | test_standing_malicious_server.py; tests/ledger/test_deposit_rules.py | [standing-cluster](../reviews/standing-cluster.md) |
+| K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
+| K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
+| K293 | fixed before any release: one unusable deposit cost the last set, and full sets exceeded evidence repair's limit | tests/ledger/test_set_restoration.py; tests/simulation/test_set_evidence_repair.py | [restored-sets](../decisions/restored-sets.md) |
+| K294 | open (xfail) for rolls of over 21: a gateway requests only fallback deposits | test_fallback_requests.py | [restored-sets](../decisions/restored-sets.md) |
+| K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
+| K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
