@@ -1,4 +1,4 @@
-# The lobby of an election with trustees
+# The lobby of the standing cluster
 
 ## Problem
 
@@ -40,3 +40,25 @@ The peak was not run on real processes, nor with 200 servers. These runs precede
 
 Seven new tests failed in the time monitor, with an outage at 3 s. They stepped the clocks to the close before the first tick had committed.
 `StandingElection.wait_until_open` now waits for that tick.
+
+## Deleting the earlier lobby
+
+Both lobbies ran on [the same traces on real processes](../reviews/trustees-on-real-processes.md) first. The new one counted everyone, and the earlier one
+nobody at 6 to 35 casts a minute. Manifest version 4 has required trustees since 780f5ccb.
+
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| Reports | Deleted, with `dealer_commitments`. A complaint only withholds a confirmation. | Keeping an invalid dealer out of the next roster saves its clustermates up to two dissolves. They deposit after 2 s anyway, and no server could verify a report. |
+| `abort_requested` | Deleted | It remained only to unblock an amendment after a recovery, which now aborts every cluster. |
+| The refusal `too_few_voters` | Deleted, with its read barrier and the devices' agreement on it | It remained only for a cast without a deposit after 270 s. That cast ends with `no_receipt` at 285 s. |
+| An exposed join in a roster | The roster is invalid | A balance that honest devices never need. `exposure_count` stays an integer, so no header changed. |
+| `absent_voters` | Kept, without a count in the ledger | A device that it names changes its gateway. |
+| Rosters on disk | Deleted | A crash of all servers now exposes the members of a partly sent roster, and a set counts them. It saves an fsync before each roster; not measured. |
+| The standby's copy of the opening | Deleted | The opening needs attestations, so it does not exist when the standby gets the roster. |
+| Standby, claims, roster cache, ticket lock, decline | Kept | No benchmark of a lost region has shown that they can go. |
+
+A remainder of 10 or 11 voters now deposits, although it could form a set. That was the most common reason for which a [ported test](../reviews/old-lobby-tests.md) failed.
+A roster of ten survives no dropout, so the limit stays at 12.
+
+With an fsync of 2 s on every disk and three casts a second, the leader was deposed in 1 of 8 seeds, and read barriers failed for 17 s.
+A follower had watched a `deposits_recorded` for 15 s, although it had committed elsewhere after 8 s. Why that follower was so late is not traced.

@@ -87,7 +87,7 @@ def list_checks(entry: DepositsChecked) -> list[tuple[int, Check]]:
 
 
 class DepositState:
-    """Only ElectionState calls the methods that modify it. It stays empty without trustees.
+    """Only ElectionState calls the methods that modify it.
 
     `progress_count` counts the accepted entries that bring a deposit closer to a subtotal.
     """

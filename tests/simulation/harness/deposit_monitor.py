@@ -144,6 +144,8 @@ class DepositMonitor:
         """Return whether the shares of k - 1 trustees interpolate to the deposit's remainder."""
         election, manifest, public = self._election, self._manifest, deposit.public
         election_key, points = election.fetch_election_key(), {}
+        if election_key is None:
+            return False  # Only a malicious server has published it so far.
         tolerated_count = 2 * manifest.trustee_threshold - manifest.trustee_count - 1
         identities = election.configuration.trustee_identities[:tolerated_count]
         try:

@@ -1,4 +1,4 @@
-"""The f + 1 attestations that a cluster's voters signed its joins, in an election with trustees.
+"""The f + 1 attestations that a cluster's voters signed its joins.
 
 An abort exposes every reserved voter, so one server could otherwise expose the whole roll. The
 members deal while the coordinator collects the attestations.

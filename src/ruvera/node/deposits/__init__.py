@@ -1,1 +1,1 @@
-"""The servers' side of deposits and sets, in an election with trustees."""
+"""The servers' side of deposits and sets."""
