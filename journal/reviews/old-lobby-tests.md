@@ -138,6 +138,6 @@ Names omit `test_`. An arrow leads to a new name.
 | K26 | Unequal lists pass. A device that reaches only a server that the leader omits stays uncounted: no server can check one omission. |
 | K280 | Stays. It is a choice of relay in the routing, which no lobby changes. |
 | K19, K21 | Stay. A recovery still drops the only record of a sum, and a server can still have openings of replayed joins attested. |
-| K282 | SEEDS |
+| K282 | Not seen in 96 fresh seeds, which cannot rule out 1 in 450. No attack seed has an excuse for a malicious server any more. |
 | Slow traffic with short visits | Passes, in `test_standing_scenarios.py` |
 | CPU starvation, the wait of the last roster, two roots | Pass in virtual time, in `test_suspended_processes.py`. The last one sets the second root directly. |
