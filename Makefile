@@ -15,7 +15,7 @@ install: .venv/installed
 test: test-python test-web
 
 test-fast: .venv/installed-dev web/node_modules/.package-lock.json
-	$(BIN)/pytest -q -n auto --dist worksteal $(SLOW_TESTS:%=--ignore=tests/%)
+	$(BIN)/pytest -q -n auto --dist worksteal -m "not slow" $(SLOW_TESTS:%=--ignore=tests/%)
 	cd web && npm run test:unit
 
 test-python: .venv/installed-dev

@@ -31,9 +31,10 @@ deleted refusals, which are now retired keys.
 | `privacy/test_linear_algebra`: `traffic_of_a_faulty_election…` | Unchanged, with the same seeds | The election now closes, and the adversary also decrypts every subtotal. |
 | `adversary_reads_a_ballot_without_the_exposure_balance` | A planted bug | The planted bug is that devices ignore their exposure. |
 | `privacy/test_confirmation_macs`: `real_coordinator…` | None | One device has a round trip of 600 ms and deposits, so the test requires a receipt or a counted deposit within the same 60 s. |
+| `consensus/test_false_messages`: `relay_forwards_only…[size]` | An oversized deferred entry | The same. The limit now includes a set's voters, so the entry has one byte over it instead of 9,000 bytes. |
 | `election/test_trustees`: `file_has_the_trustees_only_if…` | No trustees | The manifest is refused. |
 | `voter.test.ts`: "sends no deal that it could not persist" | A full disk | No deal, and a Hello that requests an exclusive deposit. |
-| `voter.test.ts`, `exposure-history.test.ts`: damaged states | Unchanged | An exposure count of 1, which now has the effect that 2 had. |
+| `voter.test.ts`, `exposure-history.test.ts`, `client/test_interrupted_casts`: damaged states | Unchanged | An exposure count of 1, which now has the effect that 2 had. |
 
 The mock gateways of `voter.test.ts` ended casts with `too_few_voters`, and now send a receipt or `wrong_code`. The fuzzer's corpus has a deposit request
 instead of the dealers' commitments, and its recorded peer messages include the trustees'.

@@ -10,6 +10,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import format_code
@@ -46,6 +48,7 @@ def run_on_terminal(directory, arguments, answers):
     return process.returncode, output
 
 
+@pytest.mark.slow
 async def test_documented_commands_work_on_a_terminal(tmp_path):
     def run_python(arguments, answers=None):
         return asyncio.to_thread(run_on_terminal, tmp_path, arguments, answers or {})

@@ -17,9 +17,10 @@ from ruvera.consensus.rejoin import compute_recovery_nonce
 from ruvera.consensus.view_change import HIGHER_LOCK_WAIT_S
 from ruvera.election.checkpoint import QuorumKind, ServerSignature
 from ruvera.election.entries import Recovered, Rejoined, TermStarted, encode_entry
+from ruvera.election.limits import compute_max_subtotal_bytes
 from tests.consensus.support.messages import build_round, build_view, request_vote
 from tests.support.malicious_replica import Attack
-from tests.support.replicas import ReplicaCluster, start_cluster
+from tests.support.replicas import ReplicaCluster, get_election, start_cluster
 
 
 def isolate_follower(cluster):
@@ -202,7 +203,7 @@ def test_acknowledgement_from_the_future_does_not_make_its_sender_the_only_relay
     [
         (False, (b"x",)),
         (True, (b"x",) * 17),
-        (True, (bytes(9000),)),
+        (True, (bytes(compute_max_subtotal_bytes(get_election(5).manifest) + 1),)),
         (True, (encode_entry(TermStarted(1, 1)),)),
     ],
     ids=["other_server", "count", "size", "reserved"],
