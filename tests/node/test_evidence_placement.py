@@ -91,8 +91,7 @@ def test_surging_region_spreads_its_attesters(election, monkeypatch):
     assert list_region_offsets(election, commit_subtotal(election).holders).count(1) == 1
 
 
-def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election, monkeypatch):
-    monkeypatch.setattr(HolderDirectory, "is_archive", lambda *_: False)
+def test_evidence_survives_the_loss_of_both_of_its_holders_regions(election):
     entry, hosts = commit_subtotal(election), election.world.hosts
     [backup] = [
         host.index

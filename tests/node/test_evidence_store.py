@@ -9,7 +9,6 @@ from ruvera.errors import VerificationError
 from ruvera.node.evidence import store
 from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import Search
-from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence
@@ -80,8 +79,7 @@ def test_no_subtotal_is_attested_with_a_voter_whose_key_can_still_change(electio
 
 
 @pytest.mark.parametrize("server_count", [5, 17])
-def test_more_than_f_attesters_have_the_evidence_on_disk_when_they_attest(election, monkeypatch):
-    monkeypatch.setattr(HolderDirectory, "is_archive", lambda *_: False)
+def test_more_than_f_attesters_have_the_evidence_on_disk_when_they_attest(election):
 
     def check_acknowledgement(sender, _receiver, message):
         if isinstance(message, EvidenceStored):

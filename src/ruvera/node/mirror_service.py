@@ -9,12 +9,14 @@ from ruvera.api.mirror_messages import (
     MirrorDemand,
     MirrorUpload,
 )
+from ruvera.election.entries import SubtotalCommitted
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.evidence.repair import EvidenceRepair
 
 
 class MirrorService:
-    """Nothing here waits for a mirror, and no request causes a message to another server."""
+    """Nothing here waits for a mirror, and a request causes no traffic but a holder's repair."""
 
     def __init__(self, context: NodeContext, repair: EvidenceRepair) -> None:
         self._context = context
@@ -32,7 +34,7 @@ class MirrorService:
         """Return this server's own copies for the subtotals at `ledger_indexes`, up to a batch."""
         context = self._context
         entries = filter(None, map(context.read_subtotal_entry, ledger_indexes))
-        return collect_batch(read_subtotal_evidence(context.storage, entry) for entry in entries)
+        return collect_batch(map(self._read_copy, entries))
 
     def handle_contact(self, token: bytes) -> MirrorDemand:
         """Remember the mirror with `token`, and return what this server needs of it."""
@@ -45,6 +47,12 @@ class MirrorService:
         for item in upload.evidence:
             self._repair.restore_copy(item.cluster_id, item.draft, item.completion)
         return self._build_demand(first_index)
+
+    def _read_copy(self, entry: SubtotalCommitted) -> ClusterEvidence | None:
+        runtime = self._context.runtime
+        if (evidence := read_subtotal_evidence(self._context.storage, entry)) is None:
+            runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
+        return evidence
 
     def _build_demand(self, first_index: int | None) -> MirrorDemand:
         missing = self._repair.missing_clusters

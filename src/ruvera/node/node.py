@@ -13,6 +13,7 @@ from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.deposits.services import DepositServices
+from ruvera.node.evidence.erasure_coding import ErasureCoding
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.repair import EvidenceRepair
 from ruvera.node.evidence.store import EvidenceStore
@@ -57,6 +58,7 @@ class TallyNode:
         self.evidence_store = EvidenceStore(context)
         self.submitter = SubtotalSubmitter(context)
         self.evidence_repair = EvidenceRepair(context, self.evidence)
+        self.erasure_coding = ErasureCoding(context, self.evidence, self.evidence_repair)
         self.deposits = DepositServices(context, placement, self.lifecycle)
         self.trustee_service = self.deposits.trustee_service
         self.mirror_service = MirrorService(context, self.evidence_repair)
@@ -74,6 +76,7 @@ class TallyNode:
         self.context.replica.start()
         self.context.liveness.start()
         self.evidence_repair.start()
+        self.erasure_coding.start()
         self.deposits.start()
         self.gateway.start()
         self.lobby.start()

@@ -144,7 +144,9 @@ class _Handlers:
             if blocker.code in (ROLLBACK_CODE, *CERTIFICATE_BLOCKER_CODES):
                 raise ApiError(503, blocker.code, blocker.message)
         # Operators wait for this endpoint before they replace the next disk.
-        if not (self._node.evidence_repair.is_restored and self._node.deposits.copier.is_restored):
+        node = self._node
+        stores = (node.evidence_repair, node.erasure_coding, node.deposits.copier)
+        if not all(store.is_restored for store in stores):
             raise self._reader.build_error(
                 503, "not_ready", "this server is restoring its evidence"
             )

@@ -53,6 +53,7 @@ class ServerCollector(Collector):
     def _read_gauges(self) -> Iterator[tuple[str, str, float | None]]:
         context, gateway = self.node.context, self.node.gateway
         missing_count = len(self.node.evidence_repair.missing_clusters)
+        backlog_age_s = self.node.erasure_coding.get_backlog_age_s()
         yield "leader", "1 on the leader.", context.replica.is_leader
         yield "closing_quorum", "Equal to ruvera_quorum.", context.manifest.quorum
         yield "connected_peers", "Servers with a connection.", self.transport.connected_peer_count
@@ -62,6 +63,7 @@ class ServerCollector(Collector):
         yield "event_loop_lag_seconds", "Smoothed timer delay.", gateway.load.event_loop_lag_s
         yield "overloaded", "1 while a new cast would be queued.", gateway.is_overloaded
         yield "missing_evidence", "Copies that no live server could supply.", missing_count
+        yield "evidence_backlog_seconds", "Oldest evidence without a fragment here.", backlog_age_s
         yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
         if context.replica.is_ready:
             yield "open_clusters", "Clusters in progress.", len(context.state.open_clusters)

@@ -1,6 +1,7 @@
 """Copies the evidence of each committed subtotal to a mirror."""
 
 import asyncio
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 from random import Random
@@ -22,6 +23,9 @@ WORKER_COUNT = 4
 FIRST_ATTEMPT_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 5.0
 
+# By ledger index.
+_Entries = dict[int, SubtotalCommitted]
+
 
 class EvidenceCopy:
     """Checks every stored copy after a start, so a corrupt one is replaced too."""
@@ -39,6 +43,7 @@ class EvidenceCopy:
         self._storage = storage
         self._network = network
         self._rotation = ServerRotation(manifest, rng)
+        self._server_indexes = {item.name: index for index, item in enumerate(manifest.servers)}
         self._missing_indexes: set[int] = set()
         # The newest evidence has the fewest copies, so it is fetched first.
         self._new_indexes = asyncio.LifoQueue[int]()
@@ -81,32 +86,45 @@ class EvidenceCopy:
                 await self._fetch_batch(indexes[start : start + MAX_EVIDENCE_BATCH_COUNT], None)
 
     async def _fetch_batch(self, indexes: list[int], timeout_s: float | None) -> None:
-        """Ask one server after another for what is still missing of `indexes`."""
         entries = {index: self._read_entry(index) for index in indexes}
         for index in indexes:
             if read_subtotal_evidence(self._storage, entries[index]) is not None:
                 self._missing_indexes.remove(index)
                 del entries[index]
         await asyncio.sleep(0)
-        with suppress(UnreachableError, TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while entries:
-                    request = partial(self._fetch_evidence, dict(entries))
-                    _, items = await self._rotation.run_request(
-                        self._list_sources(entries), request
-                    )
-                    writes = [
-                        write
-                        for item in items.values()
-                        for write in build_evidence_writes(
-                            item.cluster_id, item.draft, item.completion
-                        )
-                    ]
-                    await wait_for_callback(partial(self._storage.write, writes))
-                    for index in items:
-                        self._missing_indexes.remove(index)
-                        del entries[index]
-        self._failed_indexes += entries
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as tasks:
+                for sources, group in self._group_by_holder(dict(entries)):
+                    tasks.create_task(self._fetch_group(sources, group))
+        self._failed_indexes += filter(self._missing_indexes.__contains__, entries)
+
+    def _group_by_holder(self, entries: _Entries) -> Iterator[tuple[list[ServerInfo], _Entries]]:
+        """Move `entries` into groups that the first of their sources holds.
+
+        Among hundreds of servers, each holds so few of a batch that they must be asked at once.
+        """
+        while entries:
+            sources, first_index = self._list_sources(entries), next(iter(entries))
+            holder = self._server_indexes[sources[0].name]
+            indexes = [i for i in entries if i == first_index or holder in entries[i].holders]
+            yield sources, {index: entries.pop(index) for index in indexes}
+
+    async def _fetch_group(self, sources: list[ServerInfo], entries: _Entries) -> None:
+        """Ask one server after another for what is still missing of `entries`."""
+        with suppress(UnreachableError):
+            while entries:
+                request = partial(self._fetch_evidence, dict(entries))
+                _, items = await self._rotation.run_request(sources, request)
+                writes = [
+                    write
+                    for item in items.values()
+                    for write in build_evidence_writes(item.cluster_id, item.draft, item.completion)
+                ]
+                await wait_for_callback(partial(self._storage.write, writes))
+                for index in items:
+                    self._missing_indexes.remove(index)
+                    del entries[index]
+                sources = self._list_sources(entries) if entries else []
 
     def _read_entry(self, index: int) -> SubtotalCommitted:
         (record,) = self._ledger.log.read_records(index, index + 1)
@@ -114,12 +132,12 @@ class EvidenceCopy:
             raise InvariantError(f"ledger entry {index} is not a subtotal")
         return entry
 
-    def _list_sources(self, entries: dict[int, SubtotalCommitted]) -> list[ServerInfo]:
+    def _list_sources(self, entries: _Entries) -> list[ServerInfo]:
         holders = next(iter(entries.values())).holders
         return self._rotation.list_servers({self._manifest.servers[i].name for i in holders})
 
     async def _fetch_evidence(
-        self, entries: dict[int, SubtotalCommitted], server: ServerInfo
+        self, entries: _Entries, server: ServerInfo
     ) -> dict[int, ClusterEvidence] | None:
         """Return the verified copies of `server` by ledger index, or None if it has none."""
         indexes = {entry.subtotal.cluster_id: index for index, entry in entries.items()}

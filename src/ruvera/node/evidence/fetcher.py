@@ -1,16 +1,20 @@
-"""Retrieval of a cluster's evidence from whichever server has a copy."""
+"""Retrieval of a cluster's evidence from whichever server has a copy, or from its fragments."""
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.fragment_fetcher import FragmentFetcher
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
+from ruvera.node.evidence.segments import find_segment
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.evidence import encode_evidence, has_committed_digests
+from ruvera.protocol.evidence import Evidence, encode_evidence, has_committed_digests
 
 REQUEST_TIMEOUT_S = 2 * PEER_TIMEOUT_S
+# A slower fetch has waited in a link's queue, as the ledger's messages then do.
+MAX_FETCH_DURATION_S = PEER_TIMEOUT_S / 2
 MAX_SEARCH_COUNT = 4096
 
 
@@ -18,7 +22,8 @@ MAX_SEARCH_COUNT = 4096
 class Search:
     """Asks `candidates` one at a time, until `accept` returns True for a response.
 
-    After the last candidate, it asks all `fallback_servers` at once.
+    After the last candidate, it asks all `fallback_servers` at once. Meanwhile it decodes the
+    segment of the subtotal at `ledger_index`, if there is one.
     """
 
     cluster_id: bytes
@@ -28,6 +33,9 @@ class Search:
     draft_digest: bytes | None = None
     completion_digest: bytes | None = None
     fallback_servers: set[int] = field(default_factory=set)
+    ledger_index: int | None = None
+    is_decoding: bool = False
+    has_ended: bool = False
     # The search continues once each of these has answered, or after their timeout.
     current_servers: set[int] = field(default_factory=set)
     # The servers that were asked and have not answered. Each may answer once, however late.
@@ -42,6 +50,7 @@ class EvidenceFetcher:
     """Runs a bounded number of searches. Callbacks never run inside the call that starts one."""
 
     def __init__(self, context: NodeContext) -> None:
+        self.fragments = FragmentFetcher(context)
         self._context = context
         self._searches: dict[bytes, list[Search]] = {}
         self._search_count = 0
@@ -71,6 +80,7 @@ class EvidenceFetcher:
             entry.completion_digest,
             # Any server may once have been a holder's substitute.
             set(range(context.manifest.server_count)).difference(candidates),
+            context.state.get_cluster_end_index(subtotal.cluster_id),
         )
         self.start_search(search)
         return search
@@ -95,13 +105,17 @@ class EvidenceFetcher:
         self._ask_next_candidate(search)
 
     def _ask_next_candidate(self, search: Search) -> None:
+        if not search.candidates and self._decode_segment(search):
+            return
         if search.candidates:
             servers = {search.candidates.pop(0)}
         elif search.fallback_servers:
             servers, search.fallback_servers = search.fallback_servers, set()
         else:
-            self._end_search(search)
-            search.on_failure()
+            search.current_servers = set()
+            if not search.is_decoding:
+                self._end_search(search)
+                search.on_failure()
             return
         search.current_servers = servers
 
@@ -117,6 +131,32 @@ class EvidenceFetcher:
             self._context.runtime.send(server, request)
         self._context.runtime.call_later(REQUEST_TIMEOUT_S, handle_timeout)
 
+    def _decode_segment(self, search: Search) -> bool:
+        """Start the decoding, once. Return whether the segment is cached, so nobody is asked."""
+        index, search.ledger_index = search.ledger_index, None
+        if index is None or (found := find_segment(self._context, index)) is None:
+            return False
+        segment, offset = found
+
+        def handle_segment(evidence: list[Evidence] | None) -> None:
+            search.is_decoding = False
+            if search.has_ended:
+                return
+            parts = evidence and evidence[offset]
+            if parts and search.accept(
+                EvidenceResponse(search.cluster_id, parts.draft, parts.completion)
+            ):
+                self._end_search(search)
+            elif not search.current_servers:
+                self._ask_next_candidate(search)
+
+        search.is_decoding, search.current_servers = True, set()
+        if cached_evidence := self.fragments.get_cached_segment(segment):
+            self._context.runtime.call_later(0, lambda: handle_segment(cached_evidence))
+            return True
+        self.fragments.fetch_segment(segment, handle_segment)
+        return False
+
     def _handle_response(self, sender: int, response: EvidenceResponse) -> None:
         for search in list(self._searches.get(response.cluster_id, ())):
             if sender not in search.pending_servers:
@@ -130,7 +170,7 @@ class EvidenceFetcher:
                 search.current_servers.discard(sender)
 
     def _end_search(self, search: Search) -> None:
-        search.current_servers = set()
+        search.current_servers, search.has_ended = set(), True
         self._search_count -= 1
         self._searches[search.cluster_id].remove(search)
         if not self._searches[search.cluster_id]:

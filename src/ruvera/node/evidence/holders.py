@@ -1,6 +1,6 @@
 """Which servers must hold the evidence of a committed subtotal."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterator
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.limits import compute_holder_count
@@ -16,21 +16,7 @@ class HolderDirectory:
     def __init__(self, manifest: Manifest) -> None:
         self._regions = [server.region for server in manifest.servers]
         self._holder_count = compute_holder_count(manifest)
-        self._archive_count = manifest.server_count - manifest.quorum + 1
         self._servers_outside: dict[frozenset[int], list[int]] = {}
-
-    def is_archive(
-        self, entry: SubtotalCommitted, server: int, down_servers: Iterable[int]
-    ) -> bool:
-        """Return whether `server` keeps a further copy, so that every quorum includes one.
-
-        The archives are consecutive servers, except for `down_servers`, which missed the commit.
-        """
-        first_server, server_count = int.from_bytes(entry.subtotal.cluster_id), len(self._regions)
-        first_server %= server_count
-        offset = (server - first_server) % server_count
-        skipped_count = sum((item - first_server) % server_count < offset for item in down_servers)
-        return self._holder_count < self._archive_count > offset - skipped_count
 
     def find_backup(self, entry: SubtotalCommitted) -> int | None:
         """Return the server that copies the evidence of `entry` into a further region, if any.

@@ -6,11 +6,11 @@ from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import read_evidence
-from ruvera.node.evidence.fetcher import EvidenceFetcher, Search
+from ruvera.node.evidence.fetcher import MAX_FETCH_DURATION_S, EvidenceFetcher, Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
 from ruvera.node.live_clock import LiveClock
-from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
 from ruvera.protocol.evidence_table import build_evidence_writes
 from ruvera.protocol.sizes import compute_max_evidence_bytes, count_clusters_within
@@ -24,8 +24,6 @@ FIRST_SCAN_SUBTOTALS_PER_TICK = 800
 MAX_CONCURRENT_FETCH_COUNT = 64
 # Their responses fit into the send buffer of one holder.
 MAX_CONCURRENT_FETCH_BYTES = 8 * 2**20
-# A slower fetch has waited in a link's queue, as the ledger's messages then do.
-MAX_FETCH_DURATION_S = PEER_TIMEOUT_S / 2
 HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
 # A server that is live for less, as in a crash loop, does not restart that timeout.
 MIN_UPTIME_S = HOLDER_LOSS_TIMEOUT_S / 3
@@ -54,8 +52,6 @@ class EvidenceRepair:
         self._lost_servers: set[int] = set()
         # Down ever since this server started, so it may have been their substitute.
         self._absent_servers: set[int] | None = None
-        # For each server that is down, the first ledger index that it may have missed.
-        self._first_missed_indexes: dict[int, int] = {}
         self._unscanned = range(0)
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
@@ -84,6 +80,10 @@ class EvidenceRepair:
             if entry is not None and has_committed_digests(entry, draft, completion):
                 fetching_clusters.add(cluster_id)
                 self._store_copy(cluster_id, draft, completion)
+
+    def is_exhaustive(self, search: Search) -> bool:
+        """Return False if a silent server may have the last copy, so its disk must be kept."""
+        return all(map(self._is_down, search.list_silent_servers()))
 
     def _handle_tick(self) -> None:
         now_s, context = self._clock.get_time_s(), self._context
@@ -129,7 +129,7 @@ class EvidenceRepair:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
             self._unscanned = range(len(context.state.subtotal_indexes))
 
-    def _handle_entry(self, index: int, entry: Entry, verdict: Verdict) -> None:
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         """Have a holder check its copy, since only an attestation shows that it was sent one.
 
         The first scan covers the entries of a replay.
@@ -139,7 +139,7 @@ class EvidenceRepair:
             isinstance(entry, SubtotalCommitted)
             and verdict.is_accepted
             and self._context.replica.is_ready
-            and self._is_holder(index, entry)
+            and self._is_holder(entry)
             and all(item.server_index != runtime.server_index for item in entry.attestations)
         ):
             runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
@@ -163,9 +163,6 @@ class EvidenceRepair:
         self._absent_servers = (
             servers if self._absent_servers is None else servers & self._absent_servers
         )
-        self._first_missed_indexes = {
-            server: self._first_missed_indexes.get(server, context.state.size) for server in servers
-        }
         lost_servers = set()
         for server in servers:
             first_s, last_s = self._down_times_s.get(server, (now_s, now_s))
@@ -184,22 +181,17 @@ class EvidenceRepair:
     def _schedule_scan(self, time_s: float) -> None:
         self._scan_times_s = self._scan_times_s or [time_s]
 
-    def _is_holder(self, index: int, entry: SubtotalCommitted) -> bool:
+    def _is_holder(self, entry: SubtotalCommitted) -> bool:
         replaced_servers = self._lost_servers.union(self._absent_servers or ())
         own_index = self._context.runtime.server_index
-        down_servers = (
-            item for item, first in self._first_missed_indexes.items() if first <= index
-        )
-        return self._holders.is_archive(entry, own_index, down_servers) or (
-            own_index in self._holders.list_current_holders(entry, replaced_servers)
-        )
+        return own_index in self._holders.list_current_holders(entry, replaced_servers)
 
     def _repair_subtotal(self, index: int) -> bool:
         """Return False if its fetch must wait, since it could exceed MAX_CONCURRENT_FETCH_BYTES."""
         context = self._context
         if (entry := context.read_subtotal_entry(index)) is None:
             return True
-        if not self._is_holder(index, entry):
+        if not self._is_holder(entry):
             self.missing_clusters.discard(entry.subtotal.cluster_id)
             return True
         subtotal = entry.subtotal
@@ -247,8 +239,7 @@ class EvidenceRepair:
             logger.warning("no server sent the evidence of cluster %s", cluster_id.hex())
         self.missing_clusters.add(cluster_id)
         self._fetching_clusters.remove(cluster_id)
-        # A silent server may have the last copy, so its disk must not be replaced.
-        if not all(map(self._is_down, search.list_silent_servers())):
+        if not self.is_exhaustive(search):
             self._is_scan_successful = False
         self._schedule_scan(self._clock.get_time_s() + RESCAN_DELAY_S)
 

@@ -1,0 +1,178 @@
+"""Keeps this server's fragment of every segment, and sends it on request.
+
+One procedure serves a new segment, a wiped disk and a corrupt row. The server asks the segment's
+attesters for its fragment. If none still has it, the server fetches the evidence and encodes it.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from ruvera.election.segment_entries import SegmentEncoded
+from ruvera.net.concurrency_limit import ConcurrencyLimit
+from ruvera.node.context import NodeContext
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.gathering import Gathering
+from ruvera.node.evidence.repair import MAX_CONCURRENT_FETCH_COUNT, RESCAN_DELAY_S, EvidenceRepair
+from ruvera.node.evidence.segment_checker import SegmentChecker
+from ruvera.node.evidence.segment_messages import FragmentRequest, FragmentResponse
+from ruvera.node.evidence.segment_schedule import SegmentSchedule
+from ruvera.node.evidence.segments import (
+    find_segment,
+    get_segment_key,
+    read_segment_entry,
+    read_subtotal_entries,
+)
+from ruvera.node.timing import TICK_INTERVAL_S
+from ruvera.protocol.fragment_table import SegmentKey, build_fragment_write, read_fragment
+from ruvera.protocol.fragments import ErasureCode, Fragment
+
+logger = logging.getLogger(__name__)
+
+MAX_CONCURRENT_REQUEST_COUNT = 8
+SEGMENTS_PER_TICK = 256
+MAX_SCAN_DURATION_S = TICK_INTERVAL_S / 5
+
+
+class FragmentStore:
+    """`is_restored` becomes true once this server has each fragment that live servers can yield."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        fetcher: EvidenceFetcher,
+        repair: EvidenceRepair,
+        checker: SegmentChecker,
+        schedule: SegmentSchedule,
+        start_timer: Callable[[], None],
+    ) -> None:
+        self.is_restored = False
+        self._context = context
+        self._fetcher = fetcher
+        self._repair = repair
+        self._checker = checker
+        self._schedule = schedule
+        self._start_timer = start_timer
+        self._code = ErasureCode(context.manifest)
+        self._own_index = self._code.get_fragment_index(context.runtime.server_index)
+        self._scanned_count = 0
+        # The segments below this count existed when this server first was live.
+        self._initial_count: int | None = None
+        self._initial_roots: set[bytes] = set()
+        # The arrival time of each missing fragment's first subtotal, by root.
+        self._missing: dict[bytes, float] = {}
+        self._request_count = 0
+        self._encoding_queue: deque[SegmentEncoded] = deque()
+        self._is_encoding = False
+        self._fetch_limit = ConcurrencyLimit(MAX_CONCURRENT_FETCH_COUNT)
+        context.runtime.subscribe(FragmentRequest, self._handle_request)
+
+    @property
+    def has_work(self) -> bool:
+        """Whether `handle_tick` must still be called."""
+        is_scanned = self._scanned_count == len(self._context.state.segments.ledger_indexes)
+        return bool(self._missing) or not (is_scanned and self.is_restored)
+
+    def list_arrival_times_s(self) -> list[float]:
+        """Return when this server first saw the subtotals of each fragment that it lacks."""
+        return list(self._missing.values())
+
+    def handle_tick(self) -> None:
+        """Look for missing fragments, and fetch them. Call it only while the ledger is live."""
+        if self._initial_count is None:
+            self._initial_count = len(self._context.state.segments.ledger_indexes)
+        self._scan_segments(self._initial_count)
+        self._start_next_encoding()
+        self.is_restored = self._scanned_count >= self._initial_count and not self._initial_roots
+
+    def _scan_segments(self, initial_count: int) -> None:
+        context, first = self._context, self._scanned_count
+        end_s = context.runtime.get_monotonic_s() + MAX_SCAN_DURATION_S
+        for index in context.state.segments.ledger_indexes[first : first + SEGMENTS_PER_TICK]:
+            is_late = context.runtime.get_monotonic_s() >= end_s
+            if is_late or self._request_count >= MAX_CONCURRENT_REQUEST_COUNT:
+                return
+            self._restore_fragment(segment := read_segment_entry(context, index))
+            if self._scanned_count < initial_count and segment.root in self._missing:
+                self._initial_roots.add(segment.root)
+            self._scanned_count += 1
+
+    def _restore_fragment(self, segment: SegmentEncoded) -> None:
+        context, own_index = self._context, self._context.runtime.server_index
+        if (
+            own_index in segment.absent_servers
+            or segment.root in self._missing
+            or read_fragment(context.storage, self._code, get_segment_key(context, segment))
+        ):
+            return
+        self._missing[segment.root] = self._schedule.get_arrival_s(segment.first_ordinal)
+        servers, signers = context.manifest.servers, [i.server_index for i in segment.attestations]
+        offset = own_index % len(signers)
+        signers = sorted(
+            filter(context.replica.live_servers.__contains__, signers[offset:] + signers[:offset]),
+            key=lambda item: (item != own_index, servers[item].region != servers[own_index].region),
+        )
+        self._request_count += 1
+        self._handle_fragments(segment, signers, [])
+
+    def _handle_fragments(
+        self, segment: SegmentEncoded, signers: list[int], fragments: list[Fragment]
+    ) -> None:
+        """Store the fragment that has arrived, or else ask the next of `signers`."""
+        if signers and not fragments:
+            callback = partial(self._handle_fragments, segment, signers[1:])
+            self._fetcher.fragments.fetch_own_fragment(segment, signers[0], callback)
+            return
+        self._request_count -= 1
+        if fragments:
+            self._store_fragment(segment, fragments[0])
+        else:
+            self._encoding_queue.append(segment)
+            self._start_next_encoding()
+
+    def _start_next_encoding(self) -> None:
+        # Evidence that this server must hold anyway is fetched only once.
+        may_fetch = self._repair.is_restored or self._repair.missing_clusters
+        if self._encoding_queue and may_fetch and not self._is_encoding:
+            self._is_encoding, segment = True, self._encoding_queue.popleft()
+            entries = read_subtotal_entries(self._context, segment.ordinals)
+            callback = partial(self._encode_fragment, segment)
+            Gathering(self._context, self._fetcher, entries, callback, self._fetch_limit)
+
+    def _encode_fragment(self, segment: SegmentEncoded, gathering: Gathering) -> None:
+        self._is_encoding = False
+        if gathering.failed_searches:
+            if all(map(self._repair.is_exhaustive, gathering.failed_searches)):
+                self._initial_roots.discard(segment.root)
+            retry = partial(self._encoding_queue.append, segment)
+            self._context.runtime.call_later(RESCAN_DELAY_S, retry)
+        else:
+            evidence = list(filter(None, gathering.evidence))
+            encoding = self._code.encode_segment(evidence, len(segment.absent_servers))
+            if encoding.root == segment.root:
+                self._store_fragment(segment, encoding.fragments[self._own_index])
+            else:
+                logger.error("the evidence of segment %s has another root", segment.root.hex())
+                self._initial_roots.discard(segment.root)
+        self._start_next_encoding()
+
+    def _store_fragment(self, segment: SegmentEncoded, fragment: Fragment) -> None:
+        def record_fragment() -> None:
+            del self._missing[segment.root]
+            self._initial_roots.discard(segment.root)
+
+        key = get_segment_key(self._context, segment)
+        self._context.storage.write([build_fragment_write(key, fragment)], record_fragment)
+
+    def _handle_request(self, sender: int, request: FragmentRequest) -> None:
+        context, key = self._context, SegmentKey(request.last_index, request.root)
+        if request.index is not None:
+            fragment = self._checker.get_fragment(key.root, request.index)
+        else:
+            fragment = read_fragment(context.storage, self._code, key)
+            is_checked = fragment is None and self.is_restored
+            if is_checked and (found := find_segment(context, key.last_index)):
+                self._restore_fragment(found[0])
+                self._start_timer()
+        context.runtime.send(sender, FragmentResponse(request, fragment))
