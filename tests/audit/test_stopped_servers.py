@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.audit.verify import verify_record
 from ruvera.consensus.messages import Lock, LogRecord
@@ -15,6 +16,8 @@ from ruvera.election.entries import TermStarted, Verdict, encode_entry, encode_v
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.evidence_table import build_evidence_writes
+from ruvera.protocol.fragment_table import build_fragment_write
+from ruvera.protocol.fragments import ErasureCode
 from ruvera.server.storage import BlockingStorage
 from tests.compatibility.fixtures import read_json_lines, run_command
 from tests.support.ledgers import sign_checkpoint
@@ -71,6 +74,23 @@ def test_directories_complete_each_other_to_the_servers_record(
     )
     for name in ("ledger.jsonl", "evidence.jsonl", "result.json", "roll.bin", "manifest.json"):
         assert Path("exported", name).read_bytes() == (record_path / name).read_bytes()
+
+
+def test_fragments_replace_every_full_copy(ledger, write_directory, record_writer):
+    code, names = ErasureCode(ledger.manifest), "abcde"[: ledger.manifest.server_count]
+    for name in names:
+        write_directory(name, ledger.log, len(ledger.log), has_evidence=False)
+    evidence = list(map(decode_evidence, record_writer.evidence_by_cluster.values()))
+    for items in (evidence[:2], evidence[2:]):
+        root, fragments = code.encode_segment(items, 0)
+        fragments[0] = replace(fragments[0], data=bytes(len(fragments[0].data)))
+        for name, fragment in zip(names, fragments, strict=True):
+            with closing(BlockingStorage(Path(name), ledger.manifest.digest)) as storage:
+                storage.write([build_fragment_write(root, fragment)])
+    threshold = code.compute_threshold(0)
+    assert "--declare-lost 3" in run_command(f"{EXPORT} {' '.join(names[:threshold])}", 1).output
+    run_command(f"{EXPORT} {' '.join(names[: threshold + 1])}")
+    assert verify_record(Path("exported")).result.counts == (12, 11, 11)
 
 
 def test_declared_loss_leaves_the_evidence_empty(ledger, write_directory):

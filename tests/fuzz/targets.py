@@ -25,7 +25,13 @@ from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.gateway.session import Session
 from ruvera.protocol import frames
-from ruvera.protocol.evidence import compute_draft_digest, decode_evidence, verify_evidence
+from ruvera.protocol.evidence import (
+    Evidence,
+    compute_draft_digest,
+    decode_evidence,
+    verify_evidence,
+)
+from ruvera.protocol.fragments import ErasureCode, decode_fragment
 from ruvera.protocol.join import sign_header
 from ruvera.runtime import PutLogValue, ReplaceRecords
 from ruvera.serialization import Decoder, encode
@@ -212,6 +218,24 @@ def fuzz_evidence(rng: Random) -> Iterator[None]:
         yield
 
 
+def fuzz_fragments(rng: Random) -> Iterator[None]:
+    """Decode a segment with one fragment mutated. If its proof holds, the evidence is unchanged."""
+    code = ErasureCode(create_test_election(server_count=8, voter_count=20).manifest)
+    evidence = [Evidence(rng.randbytes(100), rng.randbytes(20)) for _ in range(2)]
+    root, fragments = code.encode_segment(evidence, 0)
+    while True:
+        original, *others = rng.sample(fragments, fragments[0].threshold)
+        with suppress(VerificationError):
+            fragment = decode_fragment(mutate_input(encode(original), rng))
+            code.verify_fragment(fragment, root)
+            assert fragment == original and code.decode_segment([fragment, *others]) == evidence
+        # A data directory can hold any data under a root of its own.
+        with suppress(VerificationError):
+            data = mutate_bytes(original.data, rng)
+            code.decode_segment([replace(original, data=data), *others])
+        yield
+
+
 def fuzz_voter_inputs(rng: Random) -> Iterator[None]:
     """Parse a manifest, a receipt file, a voting code and a device state."""
     cluster = create_decrypted_cluster()
@@ -278,6 +302,7 @@ TARGETS = {
     "peer-messages": fuzz_peer_messages,
     "entries": fuzz_entries,
     "evidence": fuzz_evidence,
+    "fragments": fuzz_fragments,
     "voter-inputs": fuzz_voter_inputs,
     "records": fuzz_records,
     "log-files": fuzz_log_files,

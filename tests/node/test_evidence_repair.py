@@ -9,6 +9,7 @@ from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
+from ruvera.protocol.evidence import verify_evidence
 from ruvera.runtime import Put, Table
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
@@ -20,6 +21,8 @@ from tests.support.evidence_store import (
     has_valid_copy,
     restart_without_evidence,
 )
+
+MAX_CODING_DELAY_S = 10
 
 
 @pytest.fixture
@@ -55,8 +58,9 @@ def test_readiness_waits_for_the_only_source_that_has_just_stopped(election, dow
     source, *other_holders = list_copy_hosts(election, entry)
     source.crash()
     election.world.run_for(down_s)
-    for host in other_holders:
-        host.disk.write([DELETE_ALL_EVIDENCE])
+    for host in election.world.hosts:
+        if host is not source:
+            host.disk.write([DELETE_ALL_EVIDENCE])
     repair = restart_without_evidence(election, other_holders[0].index)
     assert not repair.is_restored
     source.start()
@@ -112,15 +116,29 @@ def test_holders_that_are_down_share_one_timeout():
         assert election.world.now_s - start_s < 2 * REQUEST_TIMEOUT_S
 
 
+def verify_evidence_after_disk_losses(election):
+    """For each subtotal, wipe `n - Q` running servers, its holders first, and verify it."""
+    manifest, hosts = election.manifest, [h for h in election.world.hosts if h.is_running]
+    key, electorate = election.fetch_election_key(), election.configuration.electorate
+    for reader, entry in zip(hosts, election.ledger.subtotals, strict=False):
+        hosts_by_copy = sorted(hosts, key=lambda host: not has_valid_copy(host, entry))
+        wiped_hosts = hosts_by_copy[: manifest.server_count - manifest.quorum]
+        rows = [host.disk.scan(Table.EVIDENCE, b"", 1000) for host in wiped_hosts]
+        for host in wiped_hosts:
+            host.disk.write([DELETE_ALL_EVIDENCE])
+        assert not list_copy_hosts(election, entry)
+        evidence = fetch_evidence(election, reader.index, entry)
+        verify_evidence(manifest, key, entry.subtotal, evidence, electorate)
+        for host, host_rows in zip(wiped_hosts, rows, strict=True):
+            host.disk.write([Put(Table.EVIDENCE, *row) for row in host_rows])
+
+
 def test_evidence_survives_every_loss_of_disks_that_the_ledger_survives():
     with SimulatedElection(seed=0, server_count=17) as election:
         election.wait_until_open()
-        entry = commit_subtotal(election)
-        tolerated_count = election.manifest.server_count - election.manifest.quorum
-        hosts = sorted(list_copy_hosts(election, entry), key=lambda h: h.index not in entry.holders)
-        for host in hosts[:tolerated_count]:
-            host.disk.write([DELETE_ALL_EVIDENCE])
-        assert fetch_evidence(election, 0, entry) is not None
+        commit_subtotal(election)
+        election.world.run_for(MAX_CODING_DELAY_S)
+        verify_evidence_after_disk_losses(election)
 
 
 def test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down():
@@ -133,8 +151,8 @@ def test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down(
         election.world.run_for(5)
         for _ in range(6):
             commit_subtotal(election)
-        for entry in election.ledger.subtotals:
-            assert len(list_copy_hosts(election, entry)) > manifest.server_count - manifest.quorum
+        election.world.run_for(MAX_CODING_DELAY_S)
+        verify_evidence_after_disk_losses(election)
 
 
 @pytest.mark.parametrize("other_rows", [[], [Put(Table.EVIDENCE, b"other", b"copy")]])

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from ruvera.audit.record_reader import open_record
+from ruvera.audit.stored_fragments import find_coded_evidence
 from ruvera.audit.verify import build_ledger_result, replay_ledger
 from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore
@@ -44,7 +45,7 @@ def read_stored_proofs(storage: Storage) -> StoredProofs:
 
 
 def find_evidence(
-    _manifest: Manifest, storages: Sequence[Storage], payload: bytes
+    manifest: Manifest, storages: Sequence[Storage], payload: bytes
 ) -> tuple[bytes, bytes] | None:
     """Return the cluster ID and the evidence, empty if missing, if `payload` is a subtotal."""
     entry = try_decode_entry(payload)
@@ -56,7 +57,8 @@ def find_evidence(
         draft, completion = read_evidence_parts(storage, cluster_id, *digests)
         if draft and completion and has_committed_digests(entry, draft, completion):
             return cluster_id, encode_evidence(draft, completion)
-    return cluster_id, b""
+    parts = find_coded_evidence(manifest, tuple(storages), entry)
+    return cluster_id, encode_evidence(parts.draft, parts.completion) if parts else b""
 
 
 def compute_result(record_directory: Path) -> ElectionResult | None:

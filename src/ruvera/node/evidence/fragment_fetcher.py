@@ -9,7 +9,6 @@ from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.segment_messages import FragmentRequest, FragmentResponse
-from ruvera.node.evidence.segments import get_segment_key
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.evidence import Evidence
 from ruvera.protocol.fragments import ErasureCode, Fragment
@@ -49,7 +48,7 @@ class FragmentFetcher:
     ) -> None:
         """Call `callback` with this server's fragment from `server`, or with an empty list."""
         index = self._code.get_fragment_index(self._context.runtime.server_index)
-        request = FragmentRequest(*get_segment_key(self._context, segment), index)
+        request = FragmentRequest(segment.first_ordinal, segment.root, index)
         self._start_query(request, [server], 1, callback)
 
     def get_cached_segment(self, segment: SegmentEncoded) -> list[Evidence] | None:
@@ -60,7 +59,7 @@ class FragmentFetcher:
         """Call `callback` with the evidence of `segment`, or None if too few fragments arrive."""
         context, root = self._context, segment.root
         if root not in self._segment_callbacks:
-            request = FragmentRequest(*get_segment_key(context, segment), None)
+            request = FragmentRequest(segment.first_ordinal, root, None)
             servers = set(range(context.manifest.server_count)).difference(segment.absent_servers)
             self._start_query(request, servers, None, partial(self._decode_segment, root))
         self._segment_callbacks.setdefault(root, []).append(callback)

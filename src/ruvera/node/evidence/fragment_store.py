@@ -1,7 +1,7 @@
 """Keeps this server's fragment of every segment, and sends it on request.
 
-One procedure serves a new segment, a wiped disk and a corrupt row. The server asks the segment's
-attesters for its fragment. If none still has it, the server fetches the evidence and encodes it.
+The server asks a new segment's attesters for its fragment. If none sends it, and after a wiped disk
+or a corrupt row, the server fetches the segment's evidence and encodes it again.
 """
 
 import logging
@@ -18,19 +18,14 @@ from ruvera.node.evidence.repair import MAX_CONCURRENT_FETCH_COUNT, RESCAN_DELAY
 from ruvera.node.evidence.segment_checker import SegmentChecker
 from ruvera.node.evidence.segment_messages import FragmentRequest, FragmentResponse
 from ruvera.node.evidence.segment_schedule import SegmentSchedule
-from ruvera.node.evidence.segments import (
-    find_segment,
-    get_segment_key,
-    read_segment_entry,
-    read_subtotal_entries,
-)
+from ruvera.node.evidence.segments import read_segment_entry, read_subtotal_entries
 from ruvera.node.timing import TICK_INTERVAL_S
-from ruvera.protocol.fragment_table import SegmentKey, build_fragment_write, read_fragment
+from ruvera.protocol.fragment_table import build_fragment_write, read_fragment
 from ruvera.protocol.fragments import ErasureCode, Fragment
 
 logger = logging.getLogger(__name__)
 
-MAX_CONCURRENT_REQUEST_COUNT = 8
+MAX_REQUEST_COUNT = 16
 SEGMENTS_PER_TICK = 256
 MAX_SCAN_DURATION_S = TICK_INTERVAL_S / 5
 
@@ -56,10 +51,10 @@ class FragmentStore:
         self._start_timer = start_timer
         self._code = ErasureCode(context.manifest)
         self._own_index = self._code.get_fragment_index(context.runtime.server_index)
-        self._scanned_count = 0
-        # The segments below this count existed when this server first was live.
-        self._initial_count: int | None = None
-        self._initial_roots: set[bytes] = set()
+        # Positions in the ledger's list of segments. The old ones precede the first tick.
+        self._next_position: int | None = None
+        self._unscanned = range(0)
+        self._missing_old_roots: set[bytes] = set()
         # The arrival time of each missing fragment's first subtotal, by root.
         self._missing: dict[bytes, float] = {}
         self._request_count = 0
@@ -71,8 +66,8 @@ class FragmentStore:
     @property
     def has_work(self) -> bool:
         """Whether `handle_tick` must still be called."""
-        is_scanned = self._scanned_count == len(self._context.state.segments.ledger_indexes)
-        return bool(self._missing) or not (is_scanned and self.is_restored)
+        is_current = self._next_position == len(self._context.state.segments.ledger_indexes)
+        return bool(self._missing) or not (is_current and self.is_restored)
 
     def list_arrival_times_s(self) -> list[float]:
         """Return when this server first saw the subtotals of each fragment that it lacks."""
@@ -80,33 +75,44 @@ class FragmentStore:
 
     def handle_tick(self) -> None:
         """Look for missing fragments, and fetch them. Call it only while the ledger is live."""
-        if self._initial_count is None:
-            self._initial_count = len(self._context.state.segments.ledger_indexes)
-        self._scan_segments(self._initial_count)
+        context, indexes = self._context, self._context.state.segments.ledger_indexes
+        if self._next_position is None:
+            self._next_position, self._unscanned = len(indexes), range(len(indexes))
+        while self._next_position < len(indexes) and self._request_count < MAX_REQUEST_COUNT:
+            segment = read_segment_entry(context, indexes[self._next_position])
+            self._next_position += 1
+            if self._record_if_missing(segment):
+                self._request_fragment(segment)
+        self._scan_old_segments()
         self._start_next_encoding()
-        self.is_restored = self._scanned_count >= self._initial_count and not self._initial_roots
+        self.is_restored = not self._unscanned and not self._missing_old_roots
 
-    def _scan_segments(self, initial_count: int) -> None:
-        context, first = self._context, self._scanned_count
+    def _scan_old_segments(self) -> None:
+        context = self._context
         end_s = context.runtime.get_monotonic_s() + MAX_SCAN_DURATION_S
-        for index in context.state.segments.ledger_indexes[first : first + SEGMENTS_PER_TICK]:
-            is_late = context.runtime.get_monotonic_s() >= end_s
-            if is_late or self._request_count >= MAX_CONCURRENT_REQUEST_COUNT:
+        for position in self._unscanned[:SEGMENTS_PER_TICK]:
+            if context.runtime.get_monotonic_s() >= end_s:
                 return
-            self._restore_fragment(segment := read_segment_entry(context, index))
-            if self._scanned_count < initial_count and segment.root in self._missing:
-                self._initial_roots.add(segment.root)
-            self._scanned_count += 1
+            segment = read_segment_entry(context, context.state.segments.ledger_indexes[position])
+            self._unscanned = self._unscanned[1:]
+            if self._record_if_missing(segment):
+                self._missing_old_roots.add(segment.root)
+                self._encoding_queue.append(segment)
 
-    def _restore_fragment(self, segment: SegmentEncoded) -> None:
-        context, own_index = self._context, self._context.runtime.server_index
+    def _record_if_missing(self, segment: SegmentEncoded) -> bool:
+        """Return whether the caller must now restore this server's fragment of `segment`."""
+        context = self._context
         if (
-            own_index in segment.absent_servers
+            context.runtime.server_index in segment.absent_servers
             or segment.root in self._missing
-            or read_fragment(context.storage, self._code, get_segment_key(context, segment))
+            or read_fragment(context.storage, self._code, segment.root)
         ):
-            return
+            return False
         self._missing[segment.root] = self._schedule.get_arrival_s(segment.first_ordinal)
+        return True
+
+    def _request_fragment(self, segment: SegmentEncoded) -> None:
+        context, own_index = self._context, self._context.runtime.server_index
         servers, signers = context.manifest.servers, [i.server_index for i in segment.attestations]
         offset = own_index % len(signers)
         signers = sorted(
@@ -128,7 +134,7 @@ class FragmentStore:
         if fragments:
             self._store_fragment(segment, fragments[0])
         else:
-            self._encoding_queue.append(segment)
+            self._encoding_queue.appendleft(segment)
             self._start_next_encoding()
 
     def _start_next_encoding(self) -> None:
@@ -144,7 +150,7 @@ class FragmentStore:
         self._is_encoding = False
         if gathering.failed_searches:
             if all(map(self._repair.is_exhaustive, gathering.failed_searches)):
-                self._initial_roots.discard(segment.root)
+                self._missing_old_roots.discard(segment.root)
             retry = partial(self._encoding_queue.append, segment)
             self._context.runtime.call_later(RESCAN_DELAY_S, retry)
         else:
@@ -154,25 +160,28 @@ class FragmentStore:
                 self._store_fragment(segment, encoding.fragments[self._own_index])
             else:
                 logger.error("the evidence of segment %s has another root", segment.root.hex())
-                self._initial_roots.discard(segment.root)
+                self._missing_old_roots.discard(segment.root)
         self._start_next_encoding()
 
     def _store_fragment(self, segment: SegmentEncoded, fragment: Fragment) -> None:
         def record_fragment() -> None:
             del self._missing[segment.root]
-            self._initial_roots.discard(segment.root)
+            self._missing_old_roots.discard(segment.root)
 
-        key = get_segment_key(self._context, segment)
-        self._context.storage.write([build_fragment_write(key, fragment)], record_fragment)
+        self._context.storage.write([build_fragment_write(segment.root, fragment)], record_fragment)
 
     def _handle_request(self, sender: int, request: FragmentRequest) -> None:
-        context, key = self._context, SegmentKey(request.last_index, request.root)
+        context = self._context
         if request.index is not None:
-            fragment = self._checker.get_fragment(key.root, request.index)
-        else:
-            fragment = read_fragment(context.storage, self._code, key)
-            is_checked = fragment is None and self.is_restored
-            if is_checked and (found := find_segment(context, key.last_index)):
-                self._restore_fragment(found[0])
-                self._start_timer()
+            fragment = self._checker.get_fragment(request.root, request.index)
+        elif (fragment := read_fragment(context.storage, self._code, request.root)) is None:
+            self._check_own_fragment(request.first_ordinal)
         context.runtime.send(sender, FragmentResponse(request, fragment))
+
+    def _check_own_fragment(self, ordinal: int) -> None:
+        index = self._context.state.segments.find_ledger_index(ordinal)
+        if index is not None and self.is_restored:
+            segment = read_segment_entry(self._context, index)
+            if self._record_if_missing(segment):
+                self._encoding_queue.append(segment)
+                self._start_timer()

@@ -23,7 +23,7 @@ class SegmentChecked(Record, frozen=True, tag="segment_checked"):
 class FragmentRequest(Record, frozen=True, tag="fragment_request"):
     """Asks for the fragment `index` of a segment, or with None for the receiver's own."""
 
-    last_index: Index
+    first_ordinal: Index
     root: Bytes32
     index: Index | None
 

@@ -7,7 +7,6 @@ from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.election.segment_entries import SegmentEncoded
 from ruvera.errors import InvariantError
 from ruvera.node.context import NodeContext
-from ruvera.protocol.fragment_table import SegmentKey
 
 
 def read_segment_entry(context: NodeContext, ledger_index: int) -> SegmentEncoded:
@@ -31,8 +30,3 @@ def find_segment(context: NodeContext, ledger_index: int) -> tuple[SegmentEncode
         return None
     segment = read_segment_entry(context, segment_index)
     return segment, ordinal - segment.first_ordinal
-
-
-def get_segment_key(context: NodeContext, segment: SegmentEncoded) -> SegmentKey:
-    """Return the key of the fragments of `segment`."""
-    return SegmentKey(context.state.subtotal_indexes[segment.ordinals[-1]], segment.root)

@@ -1,0 +1,255 @@
+"""Erasure-coded evidence under faults. Times are virtual."""
+
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from ruvera.election.segment_entries import SegmentEncoded
+from ruvera.node.evidence import segment_schedule
+from ruvera.node.evidence.repair import RESCAN_DELAY_S
+from ruvera.node.evidence.segment_checker import CACHE_TIMEOUT_S
+from ruvera.node.evidence.segment_messages import CheckSegment, FragmentResponse, SegmentChecked
+from ruvera.protocol.evidence import Evidence, verify_evidence
+from ruvera.protocol.evidence_table import read_evidence_parts
+from ruvera.protocol.fragment_table import build_fragment_write, read_fragment
+from ruvera.protocol.fragments import ErasureCode
+from ruvera.runtime import DeleteRange, Table
+from tests.simulation.election import SimulatedElection
+from tests.simulation.final_checks import wait_for_receipts
+from tests.simulation.mirrors import SimulatedMirror
+from tests.simulation.observers import list_entries, record_messages
+
+MAX_CODING_DELAY_S = 10
+DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
+
+
+@contextmanager
+def open_election(server_count):
+    with SimulatedElection(seed=0, server_count=server_count) as election:
+        election.wait_until_open()
+        yield election
+
+
+@pytest.fixture
+def election():
+    with open_election(17) as election:
+        yield election
+
+
+def commit_subtotals(election, cluster_count=1):
+    devices = election.add_devices(20 * cluster_count, rtt_ms=70, region=0)
+    wait_for_receipts(election, devices, timeout_s=60)
+
+
+def read_stored_fragment(election, host, segment):
+    return read_fragment(host.disk, ErasureCode(election.manifest), segment.root)
+
+
+def wait_for_fragments(election, timeout_s=MAX_CODING_DELAY_S):
+    """Return the segments, once they cover all subtotals and each running server has its part."""
+
+    def is_complete():
+        segments = list_entries(election, SegmentEncoded)
+        return sum(item.subtotal_count for item in segments) == len(
+            election.ledger.subtotals
+        ) and all(
+            len(host.program.context.state.segments.ledger_indexes) == len(segments)
+            and all(read_stored_fragment(election, host, item) for item in segments)
+            for host in election.world.hosts
+            if host.is_running
+        )
+
+    election.wait_until(is_complete, timeout_s, "fragment on every server")
+    return list_entries(election, SegmentEncoded)
+
+
+def delete_full_copies(election, entries=None):
+    for entry in entries or election.ledger.subtotals:
+        key = entry.subtotal.cluster_id
+        for host in election.world.hosts:
+            host.disk.write([DeleteRange(Table.EVIDENCE, key, key + b"\xff")])
+
+
+def fetch_evidence(election, server, entry):
+    results = []
+    election.world.hosts[server].program.evidence.fetch(entry, results.append)
+    election.wait_until(lambda: results, 30, "result of the fetch")
+    return results[0]
+
+
+def verify_all_evidence(election, server):
+    key, electorate = election.fetch_election_key(), election.configuration.electorate
+    assert election.ledger.subtotals
+    for entry in election.ledger.subtotals:
+        evidence = fetch_evidence(election, server, entry)
+        verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)
+
+
+def rewrite_messages(election, message_type, rewrite):
+    """Send `rewrite(sender, message)` instead of each message, or nothing if that is None."""
+    world, forgeries = election.world, []
+
+    def filter_message(sender, receiver, message):
+        if not isinstance(message, message_type) or message in forgeries:
+            return True
+        if (forgery := rewrite(sender, message)) not in (None, message):
+            forgeries.append(forgery)
+            world.schedule(0, world.hosts[sender].runtime.send, receiver, forgery)
+        return forgery == message
+
+    world.message_filters.append(filter_message)
+    return forgeries
+
+
+@pytest.mark.parametrize("server_count", [1, 2, 3, 5, 17])
+def test_fragments_alone_restore_the_evidence(server_count):
+    with open_election(server_count) as election:
+        commit_subtotals(election)
+        election.world.run_for(2)
+        codings = [node.erasure_coding for node in election.list_honest_nodes()]
+        assert all(1 < item.get_backlog_age_s() < 3 for item in codings)
+        wait_for_fragments(election, MAX_CODING_DELAY_S - 2)
+        election.world.run_for(0.5)
+        assert all(item.get_backlog_age_s() == 0 for item in codings)
+        delete_full_copies(election)
+        verify_all_evidence(election, 0)
+
+
+@pytest.mark.parametrize("has_lost_region", [False, True])
+def test_any_quorum_restores_the_evidence_although_f_of_it_send_corrupt_fragments(has_lost_region):
+    with open_election(25) as election:
+        manifest, hosts = election.manifest, election.world.hosts
+        down_hosts = [host for host in hosts if has_lost_region and host.region == 3]
+        for host in down_hosts:
+            election.crash_server(host.index)
+        election.world.run_for(5)
+        commit_subtotals(election, 2)
+        segments = wait_for_fragments(election)
+        assert {item.absent_servers for item in segments} == {tuple(h.index for h in down_hosts)}
+        for host in down_hosts:
+            host.start()
+        election.world.run_for(10)
+        delete_full_copies(election)
+        holders = [host for host in hosts if host not in down_hosts]
+        lost_count = manifest.server_count - manifest.quorum
+        for host in holders[:lost_count]:
+            host.disk.write([DELETE_ALL_EVIDENCE])
+        liars = {host.index for host in holders[lost_count:][: manifest.fault_limit]}
+
+        def corrupt_fragment(sender, message):
+            if sender not in liars or message.fragment is None:
+                return message
+            data = bytes(len(message.fragment.data))
+            return replace(message, fragment=replace(message.fragment, data=data))
+
+        forgeries = rewrite_messages(election, FragmentResponse, corrupt_fragment)
+        verify_all_evidence(election, holders[-1].index)
+        assert forgeries
+
+
+def test_replacing_every_disk_in_turn_restores_the_fragments():
+    with open_election(9) as election:
+        commit_subtotals(election, 2)
+        wait_for_fragments(election)
+        election.world.run_for(CACHE_TIMEOUT_S + RESCAN_DELAY_S)
+        for host in election.world.hosts:
+            delete_full_copies(election)
+            election.crash_server(host.index)
+            host.wipe_disk()
+            host.start()
+            coding = host.program.erasure_coding
+            election.wait_until(lambda coding=coding: coding.is_restored, 60, "readiness")
+            wait_for_fragments(election, 0)
+        delete_full_copies(election)
+        verify_all_evidence(election, 0)
+
+
+def test_corrupt_stored_fragment_is_replaced_after_a_request(election):
+    commit_subtotals(election)
+    [segment], host = wait_for_fragments(election), election.world.hosts[3]
+    election.world.run_for(CACHE_TIMEOUT_S + RESCAN_DELAY_S)
+    fragment = replace(read_stored_fragment(election, host, segment), data=b"corrupt")
+    host.disk.write([build_fragment_write(segment.root, fragment)])
+    delete_full_copies(election)
+    verify_all_evidence(election, 0)
+    wait_for_fragments(election)
+
+
+def forge_request(election, request, fault):
+    entry, code = request.entry, ErasureCode(election.manifest)
+    if fault == "false_root":
+        return replace(request, entry=replace(entry, root=bytes(32)))
+    if fault == "false_evidence":
+        evidence = (Evidence(b"draft", b"completion"),) * entry.subtotal_count
+        return CheckSegment(replace(entry, root=code.encode_segment(evidence, 0).root), evidence)
+    if fault == "false_absences":
+        root = code.encode_segment(request.evidence, 5).root
+        return replace(request, entry=replace(entry, absent_servers=tuple(range(5)), root=root))
+    return None
+
+
+@pytest.mark.parametrize("fault", ["silent", "false_root", "false_evidence", "false_absences"])
+def test_faulty_encoder_gets_no_attestation_and_costs_one_attempt(election, fault):
+    encoders = []
+
+    def rewrite_request(sender, request):
+        encoders.append(sender)
+        return forge_request(election, request, fault) if sender == encoders[0] else request
+
+    rewrite_messages(election, CheckSegment, rewrite_request)
+    attestations = record_messages(election, SegmentChecked)
+    commit_subtotals(election)
+    wait_for_fragments(election)
+    assert attestations and all(receiver != encoders[0] for _, receiver, _ in attestations)
+    delete_full_copies(election)
+    verify_all_evidence(election, 0)
+
+
+@pytest.mark.parametrize("attestation", [None, bytes(64)], ids=["silent", "forged"])
+def test_f_faulty_checkers_are_replaced(election, attestation):
+    checkers = []
+
+    def rewrite_reply(sender, message):
+        checkers.append(sender)
+        if sender not in checkers[: election.manifest.fault_limit]:
+            return message
+        return attestation and replace(message, attestation=attestation)
+
+    rewrite_messages(election, SegmentChecked, rewrite_reply)
+    commit_subtotals(election)
+    [segment] = wait_for_fragments(election)
+    signers = {item.server_index for item in segment.attestations}
+    assert signers.isdisjoint(checkers[: election.manifest.fault_limit])
+
+
+def test_servers_encode_their_own_fragments_if_no_attester_sends_one(election):
+    record_messages(election, FragmentResponse, should_drop=lambda _: True)
+    commit_subtotals(election)
+    wait_for_fragments(election, 20)
+
+
+def test_segments_follow_the_blocks_and_lost_evidence_delays_no_other(monkeypatch):
+    monkeypatch.setattr(segment_schedule, "compute_block_size", lambda _: 4)
+    with open_election(9) as election:
+        commit_subtotals(election)
+        delete_full_copies(election)
+        commit_subtotals(election, 12)
+        election.world.run_for(MAX_CODING_DELAY_S)
+        subtotal_count = len(election.ledger.subtotals)
+        assert election.get_state().segments.list_gaps(subtotal_count) == [range(1)]
+        segments = list_entries(election, SegmentEncoded)
+        assert {range(1, 4), range(4, 8)} <= {item.ordinals for item in segments}
+        assert election.list_honest_nodes()[0].erasure_coding.get_backlog_age_s() > 10
+
+
+def test_mirror_copies_the_evidence_after_every_full_copy_is_lost(election):
+    commit_subtotals(election, 3)
+    wait_for_fragments(election)
+    election.world.run_for(2 * RESCAN_DELAY_S)
+    delete_full_copies(election)
+    with SimulatedMirror(election.world, election.manifest) as mirror:
+        mirror.wait_until_current()
+        for entry in election.ledger.subtotals:
+            digests = (entry.subtotal.draft_digest, entry.completion_digest)
+            assert all(read_evidence_parts(mirror.host.disk, entry.subtotal.cluster_id, *digests))
