@@ -14,8 +14,8 @@ import click
 
 from ruvera.runtime import ConditionalTimer, Table
 from ruvera.serialization import encode
-from tests.simulation import election as simulation
-from tests.simulation.world import SimulatedRuntime
+from tests.simulation.harness import election as simulation
+from tests.simulation.harness.world import SimulatedRuntime
 
 TAGS = {
     "evidence_request",

@@ -15,10 +15,10 @@ from ruvera.protocol.evidence_table import read_evidence_parts
 from ruvera.protocol.fragment_table import build_fragment_write, read_fragment
 from ruvera.protocol.fragments import ErasureCode
 from ruvera.runtime import DeleteRange, Table
-from tests.simulation.election import SimulatedElection
-from tests.simulation.final_checks import wait_for_receipts
-from tests.simulation.mirrors import SimulatedMirror
-from tests.simulation.observers import list_entries, record_messages
+from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.mirrors import SimulatedMirror
+from tests.simulation.harness.observers import list_entries, record_messages
 
 MAX_CODING_DELAY_S = 10
 DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)

@@ -19,7 +19,7 @@ from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
 from ruvera.errors import InputError
-from ruvera.node.evidence import store
+from ruvera.node.evidence import fragment_store, store
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.repair import EvidenceRepair
@@ -180,10 +180,29 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     assert await download_evidence() == expected_evidence
 
     monkeypatch.setattr(store, "read_evidence", read_no_evidence)
+    monkeypatch.setattr(fragment_store, "read_fragment", lambda *_: None)
     monkeypatch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0.1)
     assert (await deployment.send_request(evidence_path)).error == (503, "evidence_unreachable")
     with pytest.raises(aiohttp.ClientError):
         await deployment.send_request("/v1/record")
+
+
+@pytest.mark.parametrize("server_count", [3])
+async def test_record_verifies_without_any_full_copy(deployment, monkeypatch, tmp_path):
+    await cast_ballots(deployment)
+    await wait_for_results(deployment, monkeypatch)
+    async with asyncio.timeout(60):
+        for index in range(3):
+            metrics = b""
+            while b"ruvera_evidence_backlog_seconds 0.0\n" not in metrics:
+                await asyncio.sleep(0.5)
+                metrics = (await deployment.send_request("/metrics", index)).body
+    monkeypatch.setattr(
+        store, "read_evidence", lambda _, cluster_id, *__: EvidenceResponse(cluster_id, None, None)
+    )
+    assert await export_record(deployment.manifest, tmp_path / "record") == []
+    report = await asyncio.to_thread(verify_record, tmp_path / "record")
+    assert list(report.result.counts) == [16, 8]
 
 
 @pytest.mark.parametrize("server_count", [3])
@@ -193,6 +212,7 @@ async def test_record_marks_no_evidence_as_lost_while_its_holders_time_out(
     await cast_ballots(deployment)
     await wait_for_results(deployment, monkeypatch)
     subtotal = (await deployment.send_request("/v1/subtotals")).document["subtotals"][0]
+    monkeypatch.setattr(fragment_store, "read_fragment", lambda *_: None)
     with monkeypatch.context() as patch:
         patch.setattr("ruvera.node.evidence.fetcher.REQUEST_TIMEOUT_S", 0.05)
         patch.setattr("ruvera.election.record.MISSING_EVIDENCE_WAIT_S", 0)

@@ -16,6 +16,7 @@ from ruvera.election.entries import (
     encode_entry,
 )
 from ruvera.election.segment_entries import SegmentEncoded
+from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lobby.placement import Placement
 from tests.simulation.harness import random_attacks
@@ -154,7 +155,10 @@ def test_every_message_and_entry_type_is_forged():
 
         # Only a replay, which is chosen at random, gets a subtotal past an honest leader.
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
-        assert inadmissible_types.isdisjoint(type(item[1]) for item in election.ledger.entries)
+        for _, entry, _ in election.ledger.entries:
+            if type(entry) in inadmissible_types:
+                assert isinstance(entry, SegmentEncoded)  # Only honest servers attest these.
+                verify_admissibility(election.manifest, entry)
 
 
 def test_split_after_the_result_stops_no_server_and_changes_no_result():

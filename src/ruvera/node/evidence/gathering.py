@@ -4,11 +4,12 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.fetcher import MAX_FETCH_DURATION_S, EvidenceFetcher, Search
-from ruvera.protocol.evidence import Evidence, decode_evidence
+from ruvera.protocol.evidence import Evidence, decode_evidence, has_committed_digests
 
 
 class Gathering:
@@ -29,9 +30,15 @@ class Gathering:
         self._fetcher = fetcher
         self._callback = callback
         self._limit = limit
-        self._queued_entries = deque(enumerate(entries))
+        self._queued_entries: deque[tuple[int, SubtotalCommitted]] = deque()
         self._searches: dict[int, Search] = {}
-        self._start_searches()
+        for offset, entry in enumerate(entries):
+            copy = read_subtotal_evidence(context.storage, entry)
+            if copy and has_committed_digests(entry, copy.draft, copy.completion):
+                self.evidence[offset] = Evidence(copy.draft, copy.completion)
+            else:
+                self._queued_entries.append((offset, entry))
+        context.runtime.call_later(0, self._start_searches)
 
     def _start_searches(self) -> None:
         limit, due_s = self._limit, self._runtime.get_monotonic_s() + MAX_FETCH_DURATION_S
@@ -39,6 +46,8 @@ class Gathering:
             offset, entry = self._queued_entries.popleft()
             handle_result = partial(self._handle_result, offset, due_s)
             self._searches[offset] = self._fetcher.fetch(entry, handle_result)
+        if not self._searches:
+            self._callback(self)
 
     def _handle_result(self, offset: int, due_s: float, evidence: bytes | None) -> None:
         search = self._searches.pop(offset)
@@ -49,5 +58,3 @@ class Gathering:
         if self._limit is not None:
             self._limit.record_download(self._runtime.get_monotonic_s() <= due_s)
         self._start_searches()
-        if not self._searches:
-            self._callback(self)
