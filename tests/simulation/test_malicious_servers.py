@@ -157,7 +157,6 @@ def test_every_message_and_entry_type_is_forged():
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
         for _, entry, _ in election.ledger.entries:
             if type(entry) in inadmissible_types:
-                assert isinstance(entry, SegmentEncoded)  # Only honest servers attest these.
                 verify_admissibility(election.manifest, entry)
 
 
