@@ -33,7 +33,6 @@ async def back_up_servers(election, time_s):
 
 async def restore_servers(election):
     await asyncio.gather(*(server.restore_backup() for server in election.servers))
-    await election.wipe_trustees()
     await election.start_servers(election.servers)
 
 
@@ -117,7 +116,6 @@ async def restore_all_across_recovery(election):
     await election.sleep_until(15)
     await kill_servers_once_mirrored(election)
     await asyncio.gather(*(server.wipe_disk() for server in election.servers))
-    await election.wipe_trustees()
     election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, election.servers)
     await resume_voting(election, election.servers[0])
@@ -142,6 +140,7 @@ async def roll_back_without_mirror(election):
     await kill_servers_once_mirrored(election)
     await election.mirror.kill()
     history.faults.append((time.time(), "roll back"))
+    await election.wipe_trustees()
     await restore_servers(election)
     await election.find_leader()
     return [cast for index, cast in enumerate(history.casts) if cast.receipt or index >= kept_count]
@@ -184,6 +183,7 @@ async def report_rollback_in_grace(election):
     await election.mirror.kill()
     await election.kill_all_servers()
     history.faults.append((time.time(), "roll back"))
+    await election.wipe_trustees()
     await restore_servers(election)
     await election.find_leader()
     await election.run_command("status", "--election", "election", expected_status=3)
