@@ -106,5 +106,6 @@ def test_two_fast_clocks_against_two_make_the_time_unknown(election):
         [message] = [item.message for item in status.warnings if item.code == "time_unknown"]
         assert "up to 600 s later" in message
     hosts[4].start()
+    election.start_trustees()
     election.world.run_for(20)
     assert not any(status.warnings for status in build_statuses(election))
