@@ -277,6 +277,10 @@ class AmendmentLog:
         history = self.get_history(voter_index)
         return history[-1].public_key if history else b""
 
+    def select_amended_voters(self, voter_indexes: Iterable[int]) -> set[int]:
+        """Return those of `voter_indexes` who have a history."""
+        return self._histories.keys() & voter_indexes
+
     def find_conflict(self, amendment: Amended) -> AmendmentRejection | None:
         """Return why `amendment` cannot follow the accepted ones, if it cannot."""
         kind, voter_index = amendment.kind, amendment.voter_index

@@ -5,8 +5,7 @@ at most one deposit, which is pending or in one open set. A set takes no reserve
 cluster reserves no member of a set, so no two subtotals overlap.
 """
 
-from collections import Counter
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from enum import StrEnum
 from itertools import combinations
@@ -109,9 +108,12 @@ class DepositState:
         self._abandoned_deposits: dict[int, RecordedDeposit] = {}
         self._deletion_reasons: dict[int, UncountedReason] = {}
         self._set_ids: dict[int, bytes] = {}
-        self._reserved_voters: set[int] = set()
         self._exposed_voters: set[int] = set()
-        self._failed_reservation_counts: Counter[int] = Counter()
+        self._failed_reservation_counts: dict[int, int] = {}
+        # The uncounted voters who have deposited, are exposed, or have no reservation left. For
+        # the rest of a roster, one intersection replaces all other look-ups.
+        self._tracked_voters: set[int] = set()
+        self._reserved_count = 0
 
     def __copy__(self) -> "DepositState":
         result = object.__new__(DepositState)
@@ -142,7 +144,7 @@ class DepositState:
     @property
     def reserve_size(self) -> int:
         """The exclusive deposits that a set must leave for the voters who may still need them."""
-        voter_count = len(self._reserved_voters) + self.pending.unreserved_fallback_count
+        voter_count = self._reserved_count + self.pending.unreserved_fallback_count
         return MIN_SET_SIZE * max(1, ceil(voter_count / self._max_per_kind)) + RESERVE_MARGIN
 
     def get_deposit(self, voter_index: int) -> RecordedDeposit | None:
@@ -179,7 +181,7 @@ class DepositState:
 
     def has_failed_reservation(self, voter_index: int) -> bool:
         """Return whether a cluster has reserved the uncounted voter, and has ended."""
-        return self._failed_reservation_counts[voter_index] > 0
+        return voter_index in self._failed_reservation_counts
 
     def is_barred(self, voter_index: int, granted_key: bytes) -> bool:
         """Return whether a deposit under this key of the voter was voided."""
@@ -191,8 +193,12 @@ class DepositState:
         return (
             (deposit is not None and (deposit.is_exclusive or voter_index in self._set_ids))
             or voter_index in self._exposed_voters
-            or self._failed_reservation_counts[voter_index] >= MAX_RESERVATION_COUNT
+            or self._failed_reservation_counts.get(voter_index, 0) >= MAX_RESERVATION_COUNT
         )
+
+    def select_excluded_voters(self, voters: Iterable[int]) -> Iterator[int]:
+        """Yield those of `voters` whom only a set can count, in any order."""
+        return filter(self.is_excluded_from_clusters, self._tracked_voters.intersection(voters))
 
     def list_uncounted(self) -> list[UncountedDeposit]:
         """Return each voter who has deposited and is not counted, ordered by voter index."""
@@ -255,7 +261,7 @@ class DepositState:
         for item in entry.deposits:
             reason = reasons.get(item.voter_index)
             if reason in (None, ConflictReason.RESERVED):
-                self._add_deposit(item, entry.holders, ledger_index)
+                self._add_deposit(item, entry.holders, ledger_index, is_reserved=reason is not None)
             elif (
                 reason is ConflictReason.HAS_DEPOSIT
                 and (deposit := self._deposits[item.voter_index]).ledger_index is None
@@ -346,44 +352,55 @@ class DepositState:
 
     def reserve_voters(self, voters: Collection[int]) -> None:
         """Make the deposits of `voters` unavailable while their cluster is open."""
-        self._reserved_voters.update(voters)
-        self._update_standings(voters)
+        self._reserved_count += len(voters)
+        if tracked_voters := self._tracked_voters.intersection(voters):
+            self._update_standings(tracked_voters, is_reserved=True)
 
     def end_reservations(
         self, voters: Collection[int], freed_voters: Collection[int], is_exposing: bool
     ) -> None:
         """End the cluster of `voters`. It counts them, except for `freed_voters`."""
-        self._reserved_voters.difference_update(voters)
-        self._failed_reservation_counts.update(freed_voters)
-        if is_exposing:
-            self._exposed_voters.update(freed_voters)
-        self._update_standings(freed_voters)
-        for voter in voters:
-            if voter not in freed_voters:
-                if deposit := self._deposits.pop(voter, None):
-                    self.pending.remove_deposit(deposit.number)
-                self._forget_voter(voter)
+        self._reserved_count -= len(voters)
+        counts = self._failed_reservation_counts
+        for voter in freed_voters:
+            counts[voter] = count = counts.get(voter, 0) + 1
+            if is_exposing:
+                self._exposed_voters.add(voter)
+            if is_exposing or count >= MAX_RESERVATION_COUNT:
+                self._tracked_voters.add(voter)
+        for voter in self._tracked_voters.intersection(voters):
+            if voter in freed_voters:
+                self._update_standings([voter], is_reserved=False)
+                continue
+            if deposit := self._deposits.pop(voter, None):
+                self.pending.remove_deposit(deposit.number)
+            self._forget_voter(voter)
 
     def _add_deposit(
-        self, item: DepositSummary, holders: tuple[int, ...], ledger_index: int | None
+        self,
+        item: DepositSummary,
+        holders: tuple[int, ...],
+        ledger_index: int | None,
+        is_reserved: bool = False,
     ) -> RecordedDeposit:
         fields = (item.voter_index, item.granted_key, item.is_exclusive, item.digest)
         deposit = RecordedDeposit(self.recorded_count, *fields, holders, ledger_index)
         self.recorded_count += 1
         self._deposits[item.voter_index] = deposit
+        self._tracked_voters.add(item.voter_index)
         self._deletion_reasons.pop(item.voter_index, None)
-        self.pending.add_deposit(deposit, self._compute_standing(deposit))
+        self.pending.add_deposit(deposit, self._compute_standing(deposit, is_reserved))
         return deposit
 
-    def _compute_standing(self, deposit: RecordedDeposit) -> Standing:
-        voter = deposit.voter_index
-        may_be_exclusive = deposit.is_exclusive and voter not in self._exposed_voters
-        return Standing(may_be_exclusive, voter in self._reserved_voters)
+    def _compute_standing(self, deposit: RecordedDeposit, is_reserved: bool) -> Standing:
+        may_be_exclusive = deposit.is_exclusive and not self.is_exposed(deposit.voter_index)
+        return Standing(may_be_exclusive, is_reserved)
 
-    def _update_standings(self, voters: Iterable[int]) -> None:
+    def _update_standings(self, voters: Iterable[int], is_reserved: bool) -> None:
         for voter in voters:
             if deposit := self._deposits.get(voter):
-                self.pending.set_standing(deposit.number, self._compute_standing(deposit))
+                standing = self._compute_standing(deposit, is_reserved)
+                self.pending.set_standing(deposit.number, standing)
 
     def _delete_deposit(self, deposit: RecordedDeposit, reason: UncountedReason) -> None:
         self.pending.remove_deposit(deposit.number)
@@ -392,6 +409,7 @@ class DepositState:
 
     def _forget_voter(self, voter_index: int) -> None:
         """Drop what matters only until the voter is counted."""
+        self._tracked_voters.discard(voter_index)
         self._exposed_voters.discard(voter_index)
         self._failed_reservation_counts.pop(voter_index, None)
         self._deletion_reasons.pop(voter_index, None)

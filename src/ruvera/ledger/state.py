@@ -166,7 +166,6 @@ class ElectionState:
         self.max_grace_end_s: float | None = None
         # The counted ballots of the clusters that opened in the grace.
         self.grace_ballot_count = 0
-        self.grace_clusters: set[bytes] = set()
 
         self.decisions = Decisions(manifest.quorum)
         # The ElectionClosed or the ElectionCancelled. Only the first is a `closing_entry`.
@@ -349,9 +348,12 @@ class ElectionState:
 
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` whom no cluster can reserve now."""
-        voters = self.voters.list_unavailable(voter_indexes, self.amendments.keyless_voters)
-        is_excluded = self.deposits.is_excluded_from_clusters
-        return [voter for voter in voter_indexes if voter in voters or is_excluded(voter)]
+        voters = self.voters.select_taken_voters(voter_indexes)
+        voters.update(
+            self.amendments.keyless_voters.intersection(voter_indexes),
+            self.deposits.select_excluded_voters(voter_indexes),
+        )
+        return [voter for voter in voter_indexes if voter in voters] if voters else []
 
     def list_retained_indexes(self) -> list[int]:
         """Return the accepted entries, but none of ticks, subtotals, deposits or past openings."""

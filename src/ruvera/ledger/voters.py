@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Iterable, Sequence
+from operator import itemgetter
 
 # The cluster number of a free voter, and of a cluster that reserves nobody.
 NO_CLUSTER = 0
@@ -25,10 +26,13 @@ class VoterTable:
         """Return whether `voter` is neither reserved nor counted."""
         return self._cluster_numbers[voter] == NO_CLUSTER
 
-    def list_unavailable(self, voters: Sequence[int], keyless_voters: set[int]) -> list[int]:
-        """Return those of `voters` who are reserved, counted or in `keyless_voters`."""
+    def select_taken_voters(self, voters: Sequence[int]) -> set[int]:
+        """Return those of `voters` who are reserved or counted."""
         numbers = self._cluster_numbers
-        return [voter for voter in voters if numbers[voter] or voter in keyless_voters]
+        # The cache misses of one gather overlap. For one index, `itemgetter` returns no tuple.
+        if len(voters) > 1 and not any(itemgetter(*voters)(numbers)):
+            return set()
+        return {voter for voter in voters if numbers[voter]}
 
     def get_reserving_cluster(self, voter: int) -> bytes | None:
         """Return the ID of the open cluster that reserves the untrusted `voter`, if any."""

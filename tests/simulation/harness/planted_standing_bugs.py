@@ -38,8 +38,8 @@ def reserve_members_of_sets():
     return patch.multiple(
         DepositState,
         is_excluded_from_clusters=lambda *_: False,
-        _update_standings=lambda state, voters: update_standings(
-            state, filter(state.get_pending_deposit, voters)
+        _update_standings=lambda state, voters, is_reserved: update_standings(
+            state, filter(state.get_pending_deposit, voters), is_reserved
         ),
     )
 

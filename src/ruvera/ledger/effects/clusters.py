@@ -38,8 +38,6 @@ def open_cluster(state: ElectionState, entry: ClusterOpened, verdict: Verdict) -
         state.size,
         len(state.amendments.entries),
     )
-    if state.grace_started_index is not None:
-        state.grace_clusters.add(entry.cluster_id)
 
 
 def reassign_cluster(state: ElectionState, entry: ClusterReassigned) -> None:
@@ -91,13 +89,13 @@ def end_cluster(
         state.opening_counts[cluster.opening.coordinator] -= 1
         state.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
     state.cluster_end_indexes[cluster_id] = state.size
-    state.grace_clusters.discard(cluster_id)
     state.voters.end_cluster(cluster.number, freed_voters, state.size)
 
 
 def _commit_cluster(state: ElectionState, cluster_id: bytes, voters: tuple[int, ...]) -> None:
     cluster = state.open_clusters[cluster_id]
-    if cluster_id in state.grace_clusters:
+    grace_index = state.grace_started_index
+    if grace_index is not None and (cluster.opened_index or 0) > grace_index:
         state.grace_ballot_count += len(voters)
     absent_voters: Collection[int] = ()
     if len(cluster.reserved_voters) > len(voters):

@@ -55,7 +55,6 @@ def apply_amendment(state: ElectionState, entry: Amended) -> None:
     elif entry.kind is AmendmentKind.EXTEND:
         state.grace_started_index, state.grace_ballot_count = None, 0
         state.grace_ticks = GraceTicks()
-        state.grace_clusters.clear()
         state.turnout.extend_period(entry.closes_at_s)
 
 

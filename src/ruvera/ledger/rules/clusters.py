@@ -37,13 +37,9 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
         return Verdict(Rejection.TOO_MANY_CLUSTERS)
     voters = entry.voter_indexes
     unreserved = state.list_unavailable_voters(voters)
-    current_keys = map(state.amendments.get_granted_key, voters)
-    if outdated_voters := [
-        voter
-        for voter, key in zip(voters, current_keys, strict=True)
-        if key and key not in entry.granted_keys
-    ]:
-        unreserved = [voter for voter in voters if voter in unreserved or voter in outdated_voters]
+    for voter in state.amendments.select_amended_voters(voters):
+        if (key := state.amendments.get_granted_key(voter)) and key not in entry.granted_keys:
+            unreserved = [item for item in voters if item == voter or item in unreserved]
     return Verdict(unreserved_voters=tuple(unreserved))
 
 
