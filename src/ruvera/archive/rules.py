@@ -220,8 +220,10 @@ def _judge_cluster_opening(
         return "suspended"
     if state.opening_counts[coordinator] >= _MAX_OPEN_CLUSTER_COUNT:
         return "too_many_clusters"
-    unreserved = state.voters.list_unavailable(voters, state.amendments.keyless_voters)
-    unreserved += state.failed_reservations.list_barred_voters(coordinator, voters)
+    unreserved = state.voters.select_taken_voters(voters).union(
+        state.amendments.keyless_voters.intersection(voters),
+        state.failed_reservations.list_barred_voters(coordinator, voters),
+    )
     return Verdict(unreserved_voters=tuple(voter for voter in voters if voter in unreserved))
 
 

@@ -180,7 +180,7 @@ class DepositState:
         return voter_index in self._exposed_voters
 
     def has_failed_reservation(self, voter_index: int) -> bool:
-        """Return whether a cluster has reserved the uncounted voter, and has ended."""
+        """Return whether a cluster has reserved and freed the voter, who must be uncounted."""
         return voter_index in self._failed_reservation_counts
 
     def is_barred(self, voter_index: int, granted_key: bytes) -> bool:

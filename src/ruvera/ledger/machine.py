@@ -3,11 +3,12 @@
 from collections import deque
 from collections.abc import Callable
 from functools import lru_cache
-from typing import get_args
 
 from ruvera.election.entries import (
+    ClusterOpened,
     ClusterReassigned,
     Entry,
+    SubtotalCommitted,
     Verdict,
     decode_entry,
     decode_verdict,
@@ -17,19 +18,19 @@ from ruvera.election.entries import (
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.effects import apply_entry
+from ruvera.ledger.listeners import EntryPublisher
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
 
-Listener = Callable[[int, Entry, Verdict], None]
-
 # Nearly all verdicts are equal.
 _decode_known_verdict = lru_cache(maxsize=16)(decode_verdict)
+_encode_common_verdict = lru_cache(maxsize=16)(encode_verdict)
 
 
-class ElectionMachine:
+class ElectionMachine(EntryPublisher):
     """Judges each entry when it is appended, and applies it to `committed` when it commits.
 
     A verdict is part of its entry's Merkle leaf. Computing it before the commit lets a server sign
@@ -39,6 +40,7 @@ class ElectionMachine:
     """
 
     def __init__(self, manifest: Manifest, snapshot_secret: bytes | None = None) -> None:
+        super().__init__()
         self._codec = SnapshotCodec(snapshot_secret, manifest.digest) if snapshot_secret else None
         self.committed = ElectionState(manifest)
         # Built when a verdict is first needed, so that a replay applies each entry only once.
@@ -46,29 +48,11 @@ class ElectionMachine:
         # The payload, verdict and decoded entry. Without `_speculative`, decoding waits for the
         # commit, so that a replay frees each entry while it is in the processor's cache.
         self._uncommitted: deque[tuple[bytes, Verdict, Entry | None]] = deque()
-        self._listeners: dict[type[Entry], list[Listener]] = {item: [] for item in get_args(Entry)}
-        self._commit_listeners: list[Callable[[], None]] = []
 
     @property
     def size(self) -> int:
         """The number of appended entries, committed or not."""
         return self.committed.size + len(self._uncommitted)
-
-    def subscribe(self, listener: Listener, *entry_types: type[Entry]) -> None:
-        """Call `listener(index, entry, verdict)` after each entry is applied to `committed`.
-
-        With `entry_types`, it gets only those and their subclasses. Rejected entries are
-        included, except for payloads that do not decode. The entries under a snapshot are all
-        applied first. It then gets the accepted ones, except for ticks, for those of deposits and
-        sets, and for the opening, reassignments and subtotal of a cluster that has ended.
-        """
-        for entry_type, listeners in self._listeners.items():
-            if not entry_types or issubclass(entry_type, entry_types):
-                listeners.append(listener)
-
-    def subscribe_commits(self, listener: Callable[[], None]) -> None:
-        """Call `listener` once after each commit, however many entries it has."""
-        self._commit_listeners.append(listener)
 
     def is_admissible(self, payload: bytes) -> bool:
         """Return whether `payload` decodes, and passes the checks that `is_prevalidated` skips."""
@@ -98,7 +82,7 @@ class ElectionMachine:
         if known_verdict is not None and self._speculative is None:
             self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
             return known_verdict
-        state = self._get_speculative_state()
+        state = self._speculative or self._get_speculative_state()
         entry = try_decode_entry(payload)
         if known_verdict is None:
             verdict = judge_entry(state, entry, is_prevalidated, get_root)
@@ -106,7 +90,7 @@ class ElectionMachine:
             verdict = _decode_known_verdict(known_verdict)
         apply_entry(state, entry, verdict)
         self._uncommitted.append((payload, verdict, entry))
-        return known_verdict or encode_verdict(verdict)
+        return known_verdict or _encode_common_verdict(verdict)
 
     def truncate(self, size: int) -> None:
         """Discard the entries from index `size` on, none of which may be committed."""
@@ -124,15 +108,21 @@ class ElectionMachine:
         """Apply the entries below index `size` to `committed`. A listener may append entries."""
         if size > self.size:
             raise InvariantError(f"cannot commit size {size}: {self.size} entries are appended")
-        while (index := self.committed.size) < size:
+        state = self.committed
+        while (index := state.size) < size:
             payload, verdict, entry = self._uncommitted.popleft()
             entry = entry or try_decode_entry(payload)
-            apply_entry(self.committed, entry, verdict)
-            if entry is not None:
-                for listener in self._listeners[type(entry)]:
-                    listener(index, entry, verdict)
-        for commit_listener in self._commit_listeners:
-            commit_listener()
+            if verdict.rejection is None and (
+                type(entry) is ClusterOpened or type(entry) is SubtotalCommitted
+            ):
+                apply_entry(state, entry, verdict)
+                self._batch_entry(index, entry, verdict)
+            else:
+                self._publish_batch()
+                apply_entry(state, entry, verdict)
+                if entry is not None:
+                    self._publish_entry(index, entry, verdict)
+        self._publish_commit()
 
     def get_recovery_digest(self, size: int) -> bytes:
         """Return the recovery digest after the first `size` entries, committed or not."""
@@ -159,11 +149,14 @@ class ElectionMachine:
         for index in state.list_retained_indexes():
             payload, verdict = read_entry(index)
             entry = decode_entry(payload)
-            if isinstance(entry, ClusterReassigned) and entry.cluster_id not in state.open_clusters:
-                continue
-            for listener in self._listeners[type(entry)]:
-                listener(index, entry, _decode_known_verdict(verdict))
-        self.commit(state.size)
+            if isinstance(entry, ClusterOpened):
+                self._batch_entry(index, entry, _decode_known_verdict(verdict))
+            elif (
+                not isinstance(entry, ClusterReassigned) or entry.cluster_id in state.open_clusters
+            ):
+                self._publish_batch()
+                self._publish_entry(index, entry, _decode_known_verdict(verdict))
+        self._publish_commit()
         return True
 
     def _get_speculative_state(self) -> ElectionState:

@@ -1,6 +1,7 @@
 """The rounds that this server coordinates, and the dispatch of their messages."""
 
 from collections import defaultdict, deque
+from collections.abc import Sequence
 from functools import partial
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
@@ -86,7 +87,8 @@ class Coordinator:
         context.runtime.subscribe(EvidenceStored, self._handle_stored)
         context.runtime.subscribe(AttestJoins, partial(attest_joins, context))
         context.runtime.subscribe(JoinsAttested, self._handle_attestation)
-        context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
+        context.machine.subscribe_openings(self._handle_assignments)
+        context.machine.subscribe(self._handle_reassignment, ClusterReassigned)
 
     def start(self) -> None:
         """Take over the clusters of the previous process, once the ledger is live."""
@@ -158,12 +160,18 @@ class Coordinator:
             cluster_round.replication.handle_acknowledgement(sender, message)
             cluster_round.stage.advance()
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if not isinstance(entry, ClusterOpened | ClusterReassigned) or not verdict.is_accepted:
-            return
-        if entry.coordinator != self._context.runtime.server_index:
-            return
-        if cluster_round := self.rounds.get(entry.cluster_id):
+    def _handle_reassignment(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterReassigned) and verdict.is_accepted:
+            self._handle_assignments([entry])
+
+    def _handle_assignments(self, entries: Sequence[ClusterOpened | ClusterReassigned]) -> None:
+        own_index = self._context.runtime.server_index
+        for entry in entries:
+            if entry.coordinator == own_index:
+                self._advance_own_cluster(entry.cluster_id)
+
+    def _advance_own_cluster(self, cluster_id: bytes) -> None:
+        if cluster_round := self.rounds.get(cluster_id):
             cluster_round.stage.advance()
         else:
             self._may_have_orphans = True

@@ -2,6 +2,7 @@
 
 import logging
 from collections import Counter, defaultdict, deque
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -110,7 +111,9 @@ class EvidenceStore:
         )
         context.runtime.subscribe(StoreEvidence, self._handle_store)
         context.runtime.subscribe(EvidenceRequest, self._handle_request)
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe_openings(self._retry_deferred)
+        context.machine.subscribe_subtotals(self._handle_subtotals)
+        context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterReassigned)
 
     def _handle_store(self, sender: int, message: StoreEvidence) -> None:
         context, cluster_id = self._context, message.cluster_id
@@ -182,17 +185,24 @@ class EvidenceStore:
         if request.draft_digest is not None and not stored.is_complete:
             context.runtime.send(context.runtime.server_index, EvidenceMissing(request.cluster_id))
 
+    def _handle_subtotals(self, entries: Sequence[SubtotalCommitted]) -> None:
+        for entry in entries:
+            if (subtotal := entry.subtotal).cluster_id in self._uploads:
+                digests = (subtotal.draft_digest, entry.completion_digest)
+                self._end_cluster(subtotal.cluster_id, digests)
+
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if not verdict.is_accepted:
             return
-        if isinstance(entry, SubtotalCommitted):
-            digests = (entry.subtotal.draft_digest, entry.completion_digest or b"")
-            self._end_cluster(entry.subtotal.cluster_id, digests)
-        elif isinstance(entry, ClusterAborted):
+        if isinstance(entry, ClusterAborted):
             # A cluster can be adopted under a later set's ID, and then shares that set's keys.
             if not self._context.state.deposits.is_set(entry.cluster_id):
                 self._end_cluster(entry.cluster_id, ())
-        elif isinstance(entry, (ClusterOpened, ClusterReassigned)):
+        elif isinstance(entry, ClusterReassigned):
+            self._retry_deferred([entry])
+
+    def _retry_deferred(self, assignments: Sequence[ClusterOpened | ClusterReassigned]) -> None:
+        for entry in assignments if self._deferred else ():
             for message in self._deferred.pop(entry.coordinator, ()):
                 handle_message = partial(self._handle_deferred, entry.coordinator, message)
                 self._context.runtime.call_later(0, handle_message)

@@ -5,6 +5,7 @@ same bytes, which the leader drops as a retry, so a submitter that fails only fo
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -33,7 +34,8 @@ class SubtotalSubmitter:
         self._context = context
         self._submissions: defaultdict[bytes, _Submission] = defaultdict(_Submission)
         context.runtime.subscribe(AttestationCopy, self._handle_attestation)
-        context.machine.subscribe(self._handle_entry, SubtotalCommitted, ClusterAborted)
+        context.machine.subscribe_subtotals(self._handle_subtotals)
+        context.machine.subscribe(self._handle_abort, ClusterAborted)
 
     def _handle_attestation(self, sender: int, message: AttestationCopy) -> None:
         context = self._context
@@ -60,10 +62,11 @@ class SubtotalSubmitter:
             raise VerificationError(f"the entry of cluster {message.cluster_id.hex()} is invalid")
         context.replica.submit(payload)
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if not self._submissions or not verdict.is_accepted:
-            return
-        if isinstance(entry, SubtotalCommitted):
-            self._submissions.pop(entry.subtotal.cluster_id, None)
-        elif isinstance(entry, ClusterAborted):
+    def _handle_subtotals(self, entries: Sequence[SubtotalCommitted]) -> None:
+        if self._submissions:
+            for entry in entries:
+                self._submissions.pop(entry.subtotal.cluster_id, None)
+
+    def _handle_abort(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if isinstance(entry, ClusterAborted) and verdict.is_accepted:
             self._submissions.pop(entry.cluster_id, None)

@@ -42,7 +42,7 @@ class LeaderMonitor:
         # By leader: the Unix time at which its first pause was seen, and the pauses since then.
         self._first_pause_times_s: dict[int | None, float] = {}
         self._pause_durations_s = defaultdict[int | None, float](float)
-        context.machine.subscribe(self._handle_entry, ClusterOpened, ClusterReassigned)
+        context.machine.subscribe_unbatched(self._handle_entry, ClusterOpened, ClusterReassigned)
 
     def start(self) -> None:
         """Start the timer."""

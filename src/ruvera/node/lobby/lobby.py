@@ -5,6 +5,7 @@ the tickets that it cannot seat soon to the root, which also requests the exclus
 Gateways repeat their tickets, so no state needs to survive a lobby.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -83,7 +84,8 @@ class Lobby:
         context.runtime.subscribe(SubmitTickets, self._handle_tickets)
         context.runtime.subscribe(WithdrawTicket, self._handle_withdrawal)
         context.runtime.subscribe(CancelRoster, self._handle_cancellation)
-        context.machine.subscribe(self._handle_opening, ClusterOpened)
+        context.machine.subscribe_openings(self._remove_rosters)
+        context.machine.subscribe_unbatched(self._handle_rejected_opening, ClusterOpened)
 
     @property
     def voter_count(self) -> int:
@@ -173,10 +175,15 @@ class Lobby:
                 if voter not in message.refused_voters:
                     self._waiting[voter] = seat.item
 
-    def _handle_opening(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
-        if isinstance(entry, ClusterOpened) and (self._seats or self._waiting):
-            for voter in entry.voter_indexes:
-                self._seats.pop(voter, None)
+    def _handle_rejected_opening(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+        if isinstance(entry, ClusterOpened):
+            self._remove_rosters([entry])
+
+    def _remove_rosters(self, openings: Sequence[ClusterOpened]) -> None:
+        if self._seats or self._waiting:
+            for entry in openings:
+                for voter in self._seats.keys() & entry.voter_indexes:
+                    del self._seats[voter]
             # A ticket that outlasted a reservation would be stale, since its device joins anew.
             self._remove_stale_tickets(self._runtime.get_monotonic_s())
 

@@ -1,8 +1,9 @@
 """The recent traffic, which every server reads from its ledger."""
 
 from collections import deque
+from collections.abc import Sequence
 
-from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterOpened
 from ruvera.node.context import NodeContext
 from ruvera.node.timing import HANDOVER_DELAY_S, PEER_TIMEOUT_S
 from ruvera.runtime import Runtime
@@ -23,9 +24,9 @@ class RateMeter:
         self._window_s = window_s
         self._times_s: deque[float] = deque(maxlen=MAX_EVENT_COUNT)
 
-    def record_event(self) -> None:
-        """Record an event at the current time."""
-        self._times_s.append(self._runtime.get_monotonic_s())
+    def record_event(self, time_s: float | None = None) -> None:
+        """Record an event at the monotonic `time_s`, by default now."""
+        self._times_s.append(self._runtime.get_monotonic_s() if time_s is None else time_s)
 
     def get_rate(self) -> float:
         """Return the events a second."""
@@ -44,7 +45,7 @@ class TrafficMeter:
         self._regional_clusters = {
             server.region: RateMeter(context.runtime) for server in context.manifest.servers
         }
-        context.machine.subscribe(self._handle_entry, ClusterOpened)
+        context.machine.subscribe_openings(self._record_openings)
 
     def get_voter_rate(self) -> float:
         """Return about how many voters a second all lobbies seat."""
@@ -60,9 +61,10 @@ class TrafficMeter:
         """Return whether more voters arrive than the root lobby needs."""
         return self.get_voter_rate() >= ROOT_TICKET_RATE
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+    def _record_openings(self, openings: Sequence[ClusterOpened]) -> None:
         context = self._context
-        if isinstance(entry, ClusterOpened) and verdict.is_accepted and context.replica.is_ready:
-            servers = context.manifest.servers
-            self._clusters.record_event()
-            self._regional_clusters[servers[entry.coordinator].region].record_event()
+        if context.replica.is_ready:
+            servers, now_s = context.manifest.servers, context.runtime.get_monotonic_s()
+            for entry in openings:
+                self._clusters.record_event(now_s)
+                self._regional_clusters[servers[entry.coordinator].region].record_event(now_s)
