@@ -21,6 +21,7 @@ import click
 
 from benchmarks.ledger_messages import VARIANTS, apply_variant
 from benchmarks.replica_processes import Worker, start_workers
+from ruvera.runtime import SnapshotWriter
 from ruvera.server.storage import initialize_data_directory
 from tests.support.elections import create_test_election
 
@@ -74,9 +75,9 @@ class Report:
         self.uncommitted.append(payload)
         return b"accepted"
 
-    def create_snapshot(self, root: bytes) -> bytes:
+    def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return no snapshot, since these servers never restart."""
-        return b""
+        return lambda _write: None
 
     def truncate(self, size: int) -> None:
         while self.size + len(self.uncommitted) > size:

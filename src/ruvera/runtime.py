@@ -13,6 +13,8 @@ from typing import Protocol, TypeVar
 from ruvera.serialization import Record
 
 MessageT = TypeVar("MessageT", bound=Record)
+# Passes a snapshot, piece by piece, to its argument. It may run on another thread.
+SnapshotWriter = Callable[[Callable[[bytes], object]], None]
 
 # Servers with the same monotonic clock, as on one machine, would otherwise all tick at once.
 _TICK_ORIGIN_STEP_S = 0.037
@@ -121,6 +123,12 @@ class Storage(Protocol):
         self, operations: Sequence[Operation], on_durable: Callable[[], None] | None = None
     ) -> None:
         """Apply `operations` atomically and in call order; call `on_durable` after fsync."""
+
+    def read_snapshot(self) -> bytes:
+        """Return the output of an earlier `write_snapshot`, possibly corrupt, or no bytes."""
+
+    def write_snapshot(self, writer: SnapshotWriter) -> None:
+        """Replace the snapshot with the output of `writer`, in the background and best-effort."""
 
 
 def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:

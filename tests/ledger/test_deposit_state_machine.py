@@ -29,6 +29,7 @@ from ruvera.ledger.state import Phase
 from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
 from ruvera.protocol.deposit_shares import create_void_proof
 from tests.ledger.deposit_model import DepositModel
+from tests.simulation.harness.disk import run_snapshot_writer
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.deposit_ledgers import DepositLedgerBuilder, open_deposit_ledger
 from tests.support.ledgers import add_signature, get_state_fields, sign_checkpoint
@@ -303,7 +304,7 @@ class DepositMachine(RuleBasedStateMachine):
         ledger = self.ledger
         size = ledger.follower.committed.size
         root = ledger.tree.get_root(size)
-        snapshot = ledger.follower.create_snapshot(root)
+        snapshot = run_snapshot_writer(ledger.follower.create_snapshot(root))
         ledger.follower = ElectionMachine(ledger.manifest, SECRET)
         assert ledger.follower.restore_snapshot(snapshot, root, ledger.log.__getitem__)
         for payload, verdict in ledger.log[size:]:

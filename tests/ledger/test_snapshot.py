@@ -1,5 +1,7 @@
 """A restart from a snapshot gives the state of a full replay, and trusts no other snapshot."""
 
+from copy import deepcopy
+
 import pytest
 
 from ruvera.consensus.errors import CorruptLedgerError
@@ -8,6 +10,7 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.store import LedgerStore
 from ruvera.election import entries
 from ruvera.ledger.machine import ElectionMachine
+from tests.simulation.harness.disk import run_snapshot_writer
 from tests.simulation.harness.world import Disk
 from tests.support.elections import create_test_election
 from tests.support.ledgers import (
@@ -44,6 +47,15 @@ def write_ledger(pairs, snapshot_size):
     return store
 
 
+def read_snapshot(store):
+    size, data = store.read_snapshot()
+    return size, bytes(data)
+
+
+def store_snapshot(store, size, data):
+    store.write_snapshot(size, lambda write: write(data))
+
+
 def restart_machine(store, secret=SECRET, listener=lambda *_: None):
     """Return the state after a restart, and how many entries were applied to reach it."""
     store.flush_writes()
@@ -76,8 +88,22 @@ def test_snapshot_at_any_index_gives_the_state_of_a_full_replay(ledger):
 )
 def test_damaged_snapshot_is_ignored(ledger, damage):
     store = write_ledger(ledger.log, 20)
-    store.write_snapshot(*damage(*store.read_snapshot()))
+    store_snapshot(store, *damage(*read_snapshot(store)))
     assert restart_machine(store) == (get_state_fields(ledger.state), len(ledger.log))
+
+
+def test_snapshot_ignores_the_entries_that_commit_before_its_writer_runs(ledger):
+    for size in range(1, len(ledger.log)):
+        machine, restored = (ElectionMachine(ELECTION.manifest, SECRET) for _ in range(2))
+        for pair in ledger.log:
+            machine.append(*pair)
+        machine.commit(size)
+        writer, expected = machine.create_snapshot(b"root"), deepcopy(machine.committed)
+        machine.commit(machine.size)
+        assert restored.restore_snapshot(
+            run_snapshot_writer(writer), b"root", ledger.log.__getitem__
+        )
+        assert get_state_fields(restored.committed) == get_state_fields(expected)
 
 
 def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeypatch):
@@ -87,7 +113,7 @@ def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeyp
     with monkeypatch.context() as patch:
         patch.setattr("ruvera.ledger.snapshot._hash_source_code", lambda: b"other release")
         assert restart_machine(store) == expected
-    store.write_snapshot(*write_ledger(open_ledger(ELECTION).log, 5).read_snapshot())
+    store_snapshot(store, *read_snapshot(write_ledger(open_ledger(ELECTION).log, 5)))
     assert restart_machine(store) == expected
 
 

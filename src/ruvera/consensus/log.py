@@ -32,13 +32,14 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError
+from ruvera.runtime import SnapshotWriter
 
 # The verdict of a record that the state machine has yet to judge.
 NO_VERDICT = b""
 # A catch-up commits at stored checkpoints, which bounds its uncommitted entries.
 CHECKPOINT_INTERVAL_ENTRIES = 1024
 REPLAY_SLICE_ENTRIES = 256
-# Applying this many entries takes about a second, and a snapshot stalls its server for 0.2 s.
+# Applying this many entries takes half a second, and a snapshot up to 0.2 s of CPU time.
 SNAPSHOT_INTERVAL_ENTRIES = 32_768
 CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096
@@ -75,11 +76,11 @@ class StateMachine(Protocol):
     def get_recovery_digest(self, size: int) -> bytes:
         """Return the recovery digest after the first `size` entries, committed or not."""
 
-    def create_snapshot(self, root: bytes) -> bytes:
-        """Return a snapshot of the committed entries, which have the Merkle root `root`."""
+    def create_snapshot(self, root: bytes) -> SnapshotWriter:
+        """Return the writer of a snapshot of the entries now committed, whose root is `root`."""
 
     def restore_snapshot(
-        self, snapshot: bytes, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
+        self, snapshot: memoryview, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
     ) -> bool:
         """Commit the entries under `root` at once, unless `snapshot` is not valid for them."""
 
@@ -276,8 +277,8 @@ class Log:
             self._store.write_latest_checkpoint(self.checkpoint)
             if self.committed_size >= self._snapshot_size + SNAPSHOT_INTERVAL_ENTRIES:
                 self._snapshot_size = self.committed_size
-                snapshot = self._machine.create_snapshot(self.checkpoint.root)
-                self._store.write_snapshot(self._snapshot_size, snapshot)
+                writer = self._machine.create_snapshot(self.checkpoint.root)
+                self._store.write_snapshot(self._snapshot_size, writer)
         self._store.flush_writes()
 
     def find_checkpoint(self, min_size: int, max_size: int) -> Checkpoint | None:

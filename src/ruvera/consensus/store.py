@@ -3,6 +3,7 @@
 import zlib
 from collections import deque
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from ruvera.consensus.errors import CorruptLedgerError, LedgerError
@@ -16,6 +17,7 @@ from ruvera.runtime import (
     Put,
     PutLogValue,
     ReplaceRecords,
+    SnapshotWriter,
     Storage,
     Table,
 )
@@ -28,7 +30,6 @@ _METADATA_KEY = b"ledger/metadata"
 _CHECKPOINT_PREFIX = b"ledger/checkpoint/"
 _LATEST_CHECKPOINT_KEY = b"ledger/latest-checkpoint"
 _LOCK_KEY = b"ledger/lock"
-_SNAPSHOT_KEY = b"ledger/snapshot"
 _PROVENANCE_KEY = b"ledger/provenance"
 _MISSING_COMMIT_KEY = b"ledger/missing-commit"
 _DISCARD_CONSENT_KEY = b"ledger/discard-consent"
@@ -264,14 +265,20 @@ class LedgerStore:
             PutLogValue(_LATEST_CHECKPOINT_KEY, b""),
         ]
 
-    def read_snapshot(self) -> tuple[int, bytes]:
-        """Return the unverified arguments of the last `write_snapshot`, or a size of 0."""
-        value = self._storage.get(Table.CACHE, _SNAPSHOT_KEY) or b""
+    def read_snapshot(self) -> tuple[int, memoryview]:
+        """Return the unverified size and output of the last `write_snapshot`, or a size of 0."""
+        value = memoryview(self._storage.read_snapshot())
         return int.from_bytes(value[:_INDEX_SIZE]), value[_INDEX_SIZE:]
 
-    def write_snapshot(self, size: int, snapshot: bytes) -> None:
-        """Replace the state machine's `snapshot`, which covers the first `size` entries."""
-        self._operations.append(Put(Table.CACHE, _SNAPSHOT_KEY, _encode_index(size) + snapshot))
+    def write_snapshot(self, size: int, writer: SnapshotWriter) -> None:
+        """Replace the state machine's snapshot with one of the first `size` entries."""
+
+        def write_with_size(write: Callable[[bytes], object]) -> None:
+            write(_encode_index(size))
+            writer(write)
+
+        # A restart ignores a snapshot that is ahead of the stored checkpoint.
+        self.call_when_durable(partial(self._storage.write_snapshot, write_with_size))
 
     def _read_row(self, decoder: Decoder[T], key: bytes, description: str) -> T | None:
         value = self._storage.get(Table.METADATA, key)

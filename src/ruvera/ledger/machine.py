@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
-from functools import lru_cache
+from functools import lru_cache, partial
 
 from ruvera.election.entries import (
     ClusterOpened,
@@ -24,6 +24,7 @@ from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import verify_admissibility
 from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
+from ruvera.runtime import SnapshotWriter
 
 # Nearly all verdicts are equal.
 _decode_known_verdict = lru_cache(maxsize=16)(decode_verdict)
@@ -129,12 +130,17 @@ class ElectionMachine(EntryPublisher):
         recoveries = reversed(self._get_speculative_state().recoveries)
         return next((item.recovery_digest for item in recoveries if item.ledger_index < size), b"")
 
-    def create_snapshot(self, root: bytes) -> bytes:
-        """Return a snapshot of the committed entries, which have the Merkle root `root`."""
-        return self._codec.encode_state(self.committed, root) if self._codec else b""
+    def create_snapshot(self, root: bytes) -> SnapshotWriter:
+        """Return the writer of a snapshot of the entries now committed, whose root is `root`.
+
+        It has its own copy of the state, so another thread can run it while entries commit.
+        """
+        if self._codec is None:
+            return lambda _write: None
+        return partial(self._codec.write_state, self.committed.create_copy(), root)
 
     def restore_snapshot(
-        self, snapshot: bytes, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
+        self, snapshot: memoryview, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
     ) -> bool:
         """Commit the entries under `root` at once, unless `snapshot` is not valid for them.
 

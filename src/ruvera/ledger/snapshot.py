@@ -2,9 +2,11 @@
 
 import hmac
 import pickle
+from collections.abc import Callable
 from functools import cache
 from hashlib import sha256
 from pathlib import Path
+from types import SimpleNamespace
 
 from ruvera.crypto.hashing import DIGEST_SIZE, hash_fields
 from ruvera.ledger.state import ElectionState
@@ -24,21 +26,30 @@ class SnapshotCodec:
         # The files are read now, because an upgrade may replace them while this process runs.
         self._key = hash_fields("snapshot-key", secret, manifest_digest, _hash_source_code())
 
-    def encode_state(self, state: ElectionState, root: bytes) -> bytes:
-        """Return a snapshot of `state`, whose entries have the Merkle root `root`."""
-        data = pickle.dumps(state)
-        return self._compute_mac(data, root) + data
+    def write_state(
+        self, state: ElectionState, root: bytes, write: Callable[[bytes], object]
+    ) -> None:
+        """Pass a snapshot of `state`, whose entries have the Merkle root `root`, to `write`."""
+        data_hash = sha256()
 
-    def decode_state(self, snapshot: bytes, root: bytes) -> ElectionState | None:
-        """Return the state in `snapshot`, or None unless `encode_state` made it for `root`."""
-        mac, data = snapshot[:DIGEST_SIZE], snapshot[DIGEST_SIZE:]
-        if not hmac.compare_digest(mac, self._compute_mac(data, root)):
+        # The pickler calls this for each frame of 64 KiB, which lets other threads take the GIL.
+        def write_data(data: bytes) -> None:
+            data_hash.update(data)
+            write(data)
+
+        pickle.dump(state, SimpleNamespace(write=write_data))
+        write(self._compute_mac(data_hash.digest(), root))
+
+    def decode_state(self, snapshot: memoryview, root: bytes) -> ElectionState | None:
+        """Return the state in `snapshot`, or None unless `write_state` made it for `root`."""
+        data, mac = snapshot[:-DIGEST_SIZE], snapshot[-DIGEST_SIZE:]
+        if not hmac.compare_digest(mac, self._compute_mac(sha256(data).digest(), root)):
             return None
         state: ElectionState = pickle.loads(data)
         return state
 
-    def _compute_mac(self, data: bytes, root: bytes) -> bytes:
-        message = hash_fields("snapshot", root, sha256(data).digest())
+    def _compute_mac(self, data_digest: bytes, root: bytes) -> bytes:
+        message = hash_fields("snapshot", root, data_digest)
         return hmac.digest(self._key, message, "sha256")
 
 

@@ -14,9 +14,10 @@ from time import monotonic
 
 from ruvera.election.files import create_directory
 from ruvera.errors import InputError, RuveraError
-from ruvera.runtime import DeleteRange, EraseRange, Operation, Put, Table
+from ruvera.runtime import DeleteRange, EraseRange, Operation, Put, SnapshotWriter, Table
 from ruvera.server.log_file import CorruptLogError, LogFile
 from ruvera.server.log_storage import LogStorage
+from ruvera.server.snapshot_file import read_snapshot_file, write_snapshot_file
 from ruvera.server.synced_file import DiskFile
 
 logger = logging.getLogger(__name__)
@@ -86,6 +87,14 @@ class Database:
     def get_log_value(self, key: bytes) -> bytes | None:
         """Return the log value of `key`, or None."""
         return self._log.get_value(key)
+
+    def read_snapshot(self) -> bytes:
+        """Return the unverified snapshot, or no bytes."""
+        return read_snapshot_file(self._directory)
+
+    def write_snapshot(self, writer: SnapshotWriter) -> None:
+        """Replace the snapshot. This is independent of transactions, and of their thread."""
+        write_snapshot_file(self._directory, writer)
 
     def stage(self, operations: Iterable[Operation]) -> None:
         """Begin a transaction and apply `operations` in memory."""

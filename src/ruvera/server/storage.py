@@ -9,7 +9,7 @@ from threading import Thread
 
 from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
-from ruvera.runtime import DeleteRange, Operation, ReplaceRecords, Table
+from ruvera.runtime import DeleteRange, Operation, ReplaceRecords, SnapshotWriter, Table
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
 
@@ -31,6 +31,7 @@ class GroupCommitStorage:
         self._staged: SimpleQueue[list[Callable[[], None]] | None] = SimpleQueue()
         self._worker = Thread(target=self._run_worker, name="commit", daemon=True)
         self._worker.start()
+        self._snapshot_thread: Thread | None = None
         self._operations: list[Operation] = []
         self._callbacks: list[Callable[[], None]] = []
         self._pending_bytes = 0
@@ -69,11 +70,24 @@ class GroupCommitStorage:
             self._is_committing = True
             self._loop.call_soon(call_or_abort, self._begin_commit)
 
+    def read_snapshot(self) -> bytes:
+        """Return the unverified snapshot, or no bytes."""
+        return self._database.read_snapshot()
+
+    def write_snapshot(self, writer: SnapshotWriter) -> None:
+        """Run `writer` on its own thread, unless the previous one is still running."""
+        if not self._is_closed and not (self._snapshot_thread and self._snapshot_thread.is_alive()):
+            arguments = (self._database.write_snapshot, writer)
+            self._snapshot_thread = Thread(target=call_or_abort, args=arguments, name="snapshot")
+            self._snapshot_thread.start()
+
     def close(self) -> None:
-        """Wait for the running commit. Later writes are dropped and never reported durable."""
+        """Wait for the running commit and snapshot. Later writes are dropped, unacknowledged."""
         self._is_closed = True
         self._staged.put(None)
         self._worker.join()
+        if self._snapshot_thread is not None:
+            self._snapshot_thread.join()
 
     def _begin_commit(self) -> None:
         self._is_committing = bool(self._operations or self._callbacks) and not self._is_closed

@@ -7,13 +7,19 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from random import Random
 
-from ruvera.runtime import DeleteRange, Operation, Put, Table
+from ruvera.runtime import DeleteRange, Operation, Put, SnapshotWriter, Table
 from ruvera.server.log_file import PAGE_BYTES, LogFile
 from ruvera.server.log_storage import LogStorage
 
 # Small, so that short runs compact often.
 LOG_FILE_BYTES = 16 * PAGE_BYTES
 SECTOR_BYTES = 512
+
+
+def run_snapshot_writer(writer: SnapshotWriter) -> bytes:
+    pieces = []
+    writer(pieces.append)
+    return b"".join(pieces)
 
 
 class PowerLossError(Exception):
@@ -57,6 +63,7 @@ class Disk:
         self._values: dict[Table, dict[bytes, bytes]] = {table: {} for table in Table}
         self._sorted_keys: dict[Table, list[bytes]] = {table: [] for table in Table}
         self._rng = Random(seed)
+        self._state_snapshot = b""
         self.open_log(MemoryFile())
 
     def open_log(self, log_file: MemoryFile) -> None:
@@ -87,6 +94,12 @@ class Disk:
         if on_durable is not None:
             on_durable()
 
+    def read_snapshot(self) -> bytes:
+        return self._state_snapshot
+
+    def write_snapshot(self, writer: SnapshotWriter) -> None:
+        self._state_snapshot = run_snapshot_writer(writer)
+
     def lose_power(self, operations: Sequence[Operation] = ()) -> None:
         """Interrupt the transaction `operations`: lose its rows, or tear its frame."""
         if not self._log.stage(operations):
@@ -105,6 +118,7 @@ class Disk:
         snapshot = Disk(self._rng.getrandbits(64))
         snapshot._values = {table: dict(values) for table, values in self._values.items()}
         snapshot._sorted_keys = {table: list(keys) for table, keys in self._sorted_keys.items()}
+        snapshot._state_snapshot = self._state_snapshot
         snapshot.open_log(log_file or MemoryFile(self.log_file.data))
         return snapshot
 

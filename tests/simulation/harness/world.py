@@ -23,7 +23,7 @@ from random import Random
 from typing import Any, Generic, TypeVar
 
 from ruvera.errors import VerificationError
-from ruvera.runtime import MessageT, Operation, Runtime, Storage, Table
+from ruvera.runtime import MessageT, Operation, Runtime, SnapshotWriter, Storage, Table
 from ruvera.serialization import Decoder, Record, encode
 from tests.simulation.harness.disk import Disk
 
@@ -79,6 +79,12 @@ class SimulatedStorage:
         self._unsynced.append((tuple(operations), on_durable))
         if len(self._unsynced) == 1:
             self._start_fsync()
+
+    def read_snapshot(self) -> bytes:
+        return self._disk.read_snapshot()
+
+    def write_snapshot(self, writer: SnapshotWriter) -> None:
+        self._disk.write_snapshot(writer)
 
     def lose_unsynced_writes(self) -> None:
         """Model power loss: a random prefix of the unsynced writes may survive. The rest tears."""
