@@ -279,7 +279,7 @@ class AmendmentLog:
 
     def select_amended_voters(self, voter_indexes: Iterable[int]) -> set[int]:
         """Return those of `voter_indexes` who have a history."""
-        return self._histories.keys() & voter_indexes
+        return self._histories.keys() & voter_indexes if self._histories else set()
 
     def find_conflict(self, amendment: Amended) -> AmendmentRejection | None:
         """Return why `amendment` cannot follow the accepted ones, if it cannot."""

@@ -5,7 +5,7 @@ at most one deposit, which is pending or in one open set. A set takes no reserve
 cluster reserves no member of a set, so no two subtotals overlap.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from copy import copy
 from enum import StrEnum
 from itertools import combinations
@@ -113,6 +113,7 @@ class DepositState:
         # The uncounted voters who have deposited, are exposed, or have no reservation left. For
         # the rest of a roster, one intersection replaces all other look-ups.
         self._tracked_voters: set[int] = set()
+        self._tracked_voters_by_cluster: dict[bytes, tuple[int, ...]] = {}
         self._reserved_count = 0
 
     def __copy__(self) -> "DepositState":
@@ -196,8 +197,10 @@ class DepositState:
             or self._failed_reservation_counts.get(voter_index, 0) >= MAX_RESERVATION_COUNT
         )
 
-    def select_excluded_voters(self, voters: Iterable[int]) -> Iterator[int]:
-        """Yield those of `voters` whom only a set can count, in any order."""
+    def select_excluded_voters(self, voters: Collection[int]) -> Iterable[int]:
+        """Return those of `voters` whom only a set can count, in any order."""
+        if self._tracked_voters.isdisjoint(voters):
+            return ()
         return filter(self.is_excluded_from_clusters, self._tracked_voters.intersection(voters))
 
     def list_uncounted(self) -> list[UncountedDeposit]:
@@ -257,13 +260,15 @@ class DepositState:
         self, entry: DepositsRecorded, conflicts: Iterable[DepositConflict], ledger_index: int
     ) -> None:
         """Number and add the deposits of `entry` that `conflicts` do not skip."""
-        reasons = {item.voter_index: item.reason for item in conflicts}
+        conflicts_by_voter = {item.voter_index: item for item in conflicts}
         for item in entry.deposits:
-            reason = reasons.get(item.voter_index)
-            if reason in (None, ConflictReason.RESERVED):
-                self._add_deposit(item, entry.holders, ledger_index, is_reserved=reason is not None)
+            if (conflict := conflicts_by_voter.get(item.voter_index)) is None:
+                self._add_deposit(item, entry.holders, ledger_index)
+            elif conflict.reason is ConflictReason.RESERVED:
+                self._add_deposit(item, entry.holders, ledger_index)
+                self._reserve_tracked_voters(conflict.reference, [item.voter_index])
             elif (
-                reason is ConflictReason.HAS_DEPOSIT
+                conflict.reason is ConflictReason.HAS_DEPOSIT
                 and (deposit := self._deposits[item.voter_index]).ledger_index is None
             ):
                 # The verdict names the voter's deposit, and so proves a restored one.
@@ -350,17 +355,17 @@ class DepositState:
         self._abandoned_deposits, self._deposits = self._deposits, {}
         self.pending, self.open_sets, self._set_ids = PendingDeposits(self._manifest), {}, {}
 
-    def reserve_voters(self, voters: Collection[int]) -> None:
+    def reserve_voters(self, cluster_id: bytes, voters: Collection[int]) -> None:
         """Make the deposits of `voters` unavailable while their cluster is open."""
         self._reserved_count += len(voters)
-        if tracked_voters := self._tracked_voters.intersection(voters):
-            self._update_standings(tracked_voters, is_reserved=True)
+        if not self._tracked_voters.isdisjoint(voters):
+            self._reserve_tracked_voters(cluster_id, self._tracked_voters.intersection(voters))
 
     def end_reservations(
-        self, voters: Collection[int], freed_voters: Collection[int], is_exposing: bool
+        self, cluster_id: bytes, voter_count: int, freed_voters: Collection[int], is_exposing: bool
     ) -> None:
-        """End the cluster of `voters`. It counts them, except for `freed_voters`."""
-        self._reserved_count -= len(voters)
+        """End a cluster that reserves `voter_count` voters. It counts all but `freed_voters`."""
+        self._reserved_count -= voter_count
         counts = self._failed_reservation_counts
         for voter in freed_voters:
             counts[voter] = count = counts.get(voter, 0) + 1
@@ -368,7 +373,7 @@ class DepositState:
                 self._exposed_voters.add(voter)
             if is_exposing or count >= MAX_RESERVATION_COUNT:
                 self._tracked_voters.add(voter)
-        for voter in self._tracked_voters.intersection(voters):
+        for voter in self._tracked_voters_by_cluster.pop(cluster_id, ()):
             if voter in freed_voters:
                 self._update_standings([voter], is_reserved=False)
                 continue
@@ -376,12 +381,13 @@ class DepositState:
                 self.pending.remove_deposit(deposit.number)
             self._forget_voter(voter)
 
+    def _reserve_tracked_voters(self, cluster_id: bytes, voters: Collection[int]) -> None:
+        earlier_voters = self._tracked_voters_by_cluster.get(cluster_id, ())
+        self._tracked_voters_by_cluster[cluster_id] = tuple(sorted({*earlier_voters, *voters}))
+        self._update_standings(voters, is_reserved=True)
+
     def _add_deposit(
-        self,
-        item: DepositSummary,
-        holders: tuple[int, ...],
-        ledger_index: int | None,
-        is_reserved: bool = False,
+        self, item: DepositSummary, holders: tuple[int, ...], ledger_index: int | None
     ) -> RecordedDeposit:
         fields = (item.voter_index, item.granted_key, item.is_exclusive, item.digest)
         deposit = RecordedDeposit(self.recorded_count, *fields, holders, ledger_index)
@@ -389,7 +395,7 @@ class DepositState:
         self._deposits[item.voter_index] = deposit
         self._tracked_voters.add(item.voter_index)
         self._deletion_reasons.pop(item.voter_index, None)
-        self.pending.add_deposit(deposit, self._compute_standing(deposit, is_reserved))
+        self.pending.add_deposit(deposit, self._compute_standing(deposit, is_reserved=False))
         return deposit
 
     def _compute_standing(self, deposit: RecordedDeposit, is_reserved: bool) -> Standing:

@@ -74,10 +74,10 @@ class EntryPublisher:
         self, index: int, entry: ClusterOpened | SubtotalCommitted, verdict: Verdict
     ) -> None:
         """Add an accepted entry to the current batch."""
-        if isinstance(entry, ClusterOpened):
-            self._openings.append(entry)
-        else:
+        if type(entry) is SubtotalCommitted:
             self._subtotals.append(entry)
+        elif type(entry) is ClusterOpened:
+            self._openings.append(entry)
         for listener in self._batched_entry_listeners[type(entry)]:
             listener(index, entry, verdict)
 

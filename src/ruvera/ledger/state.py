@@ -349,10 +349,9 @@ class ElectionState:
     def list_unavailable_voters(self, voter_indexes: Sequence[int]) -> list[int]:
         """Return those of `voter_indexes` whom no cluster can reserve now."""
         voters = self.voters.select_taken_voters(voter_indexes)
-        voters.update(
-            self.amendments.keyless_voters.intersection(voter_indexes),
-            self.deposits.select_excluded_voters(voter_indexes),
-        )
+        voters.update(self.deposits.select_excluded_voters(voter_indexes))
+        if keyless_voters := self.amendments.keyless_voters:
+            voters.update(keyless_voters.intersection(voter_indexes))
         return [voter for voter in voter_indexes if voter in voters] if voters else []
 
     def list_retained_indexes(self) -> list[int]:

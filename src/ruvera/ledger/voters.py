@@ -2,11 +2,20 @@
 
 from array import array
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from operator import itemgetter
 
 # The cluster number of a free voter, and of a cluster that reserves nobody.
 NO_CLUSTER = 0
 _NO_RECEIPT = -1
+# More than the subtotals of the rounds that are not yet committed.
+_CACHED_SUBTOTAL_COUNT = 512
+
+
+@lru_cache(maxsize=_CACHED_SUBTOTAL_COUNT)
+def find_absent_voters(reserved_voters: tuple[int, ...], voters: tuple[int, ...]) -> frozenset[int]:
+    """Return the `reserved_voters` that `voters` lack. A subtotal needs this three times."""
+    return frozenset(reserved_voters).difference(voters)
 
 
 class VoterTable:

@@ -42,7 +42,7 @@ from ruvera.ledger.state import ElectionState, Phase, Rollback
 
 def apply_entry(state: ElectionState, entry: Entry | None, verdict: Verdict) -> None:
     """Apply the next entry under its `verdict`. `entry` is None for a malformed payload."""
-    if verdict.is_accepted:
+    if verdict.rejection is None:
         # Every server applies these two twice for each cluster, and `match` is slower.
         if type(entry) is ClusterOpened:
             clusters.open_cluster(state, entry, verdict)

@@ -17,6 +17,7 @@ from ruvera.ledger.suspensions import (
     STALL_SCORE,
     SUBTOTALS_PER_DISCOUNT,
 )
+from ruvera.ledger.voters import find_absent_voters
 
 
 def open_cluster(state: ElectionState, entry: ClusterOpened, verdict: Verdict) -> None:
@@ -24,7 +25,7 @@ def open_cluster(state: ElectionState, entry: ClusterOpened, verdict: Verdict) -
     if verdict.unreserved_voters:
         voters = tuple(voter for voter in voters if voter not in verdict.unreserved_voters)
     number = state.voters.reserve_voters(cluster_id, voters)
-    state.deposits.reserve_voters(voters)
+    state.deposits.reserve_voters(cluster_id, voters)
     state.opened_cluster_count += 1
     state.opening_counts[entry.coordinator] += 1
     state.open_clusters[cluster_id] = OpenCluster(
@@ -87,7 +88,9 @@ def end_cluster(
     cluster = state.open_clusters.pop(cluster_id)
     if cluster.opening is not None:
         state.opening_counts[cluster.opening.coordinator] -= 1
-        state.deposits.end_reservations(cluster.reserved_voters, freed_voters, is_exposing)
+        state.deposits.end_reservations(
+            cluster_id, len(cluster.reserved_voters), freed_voters, is_exposing
+        )
     state.cluster_end_indexes[cluster_id] = state.size
     state.voters.end_cluster(cluster.number, freed_voters, state.size)
 
@@ -99,5 +102,5 @@ def _commit_cluster(state: ElectionState, cluster_id: bytes, voters: tuple[int, 
         state.grace_ballot_count += len(voters)
     absent_voters: Collection[int] = ()
     if len(cluster.reserved_voters) > len(voters):
-        absent_voters = set(cluster.reserved_voters).difference(voters)
+        absent_voters = find_absent_voters(cluster.reserved_voters, voters)
     end_cluster(state, cluster_id, absent_voters)

@@ -5,7 +5,7 @@ A `judge_*` function rejects a forged or malformed value by raising Verification
 """
 
 from collections.abc import Callable, Collection
-from typing import Any
+from typing import Any, get_args
 
 from ruvera.election import decision_entries, deposit_entries, entries, trustee_key_entries
 from ruvera.election.amendments import Amended, PostalMarked, VotingResumed, judge_amendment
@@ -50,7 +50,7 @@ def judge_entry(
     if state.is_awaiting_recovery and isinstance(entry, _PAUSED_BY_ROLLBACK):
         return Verdict(Rejection.AWAITING_RECOVERY)
     try:
-        if isinstance(entry, entries.RollbackReported):
+        if type(entry) is entries.RollbackReported:
             if get_root is None:
                 raise InvariantError("the verdict on a RollbackReported needs get_root")
             return recovery.judge_rollback_reported(state, entry, get_root)
@@ -65,7 +65,7 @@ def judge_entry(
 
 
 def _is_unsupported(state: ElectionState, entry: Entry) -> bool:
-    is_key_entry = isinstance(entry, trustee_key_entries.TrusteeKeyEntry)
+    is_key_entry = type(entry) in _TRUSTEE_KEY_TYPES
     return is_key_entry and not state.manifest.has_trustee_key
 
 
@@ -91,6 +91,7 @@ _PAUSED_BY_ROLLBACK = (
     decision_entries.DecisionEntry,
     decision_entries.ElectionCancelled,
 )
+_TRUSTEE_KEY_TYPES = frozenset(get_args(trustee_key_entries.TrusteeKeyEntry))
 _ANY_PHASE = tuple(Phase)
 _KEY_GENERATION = (Phase.KEY_GENERATION,)
 _OPEN = (Phase.OPEN,)

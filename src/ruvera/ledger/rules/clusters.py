@@ -11,25 +11,28 @@ from ruvera.ledger.rules.deposits import judge_set_subtotal
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
+from ruvera.ledger.voters import find_absent_voters
 
 # Bounds the voters that a coordinator can reserve before any of its clusters has failed.
 MAX_OPEN_CLUSTER_COUNT = 500
+ACCEPTED = Verdict()
 
 
 def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> Verdict:
-    has_ended = state.get_cluster_end_index(entry.cluster_id) is not None
+    cluster_id, server_count = entry.cluster_id, state.manifest.server_count
     if (
-        has_ended
-        or entry.cluster_id in state.open_clusters
-        or state.deposits.is_set(entry.cluster_id)
+        cluster_id in state.cluster_end_indexes
+        or cluster_id in state.open_clusters
+        or state.deposits.is_set(cluster_id)
     ):
         return Verdict(Rejection.DUPLICATE)
     if state.grace_ended_index is not None:
         return Verdict(Rejection.WRONG_PHASE)
     if state.unconfirmed_recovery is not None:
         return Verdict(Rejection.AWAITING_OFFICER)
-    verify_indexes([max(entry.coordinator, entry.lobby or 0)], state.manifest.server_count)
-    verify_indexes(entry.holders, state.manifest.server_count)
+    if entry.coordinator >= server_count or (entry.lobby or 0) >= server_count:
+        raise VerificationError(f"the coordinator and the lobby must be less than {server_count}")
+    verify_indexes(entry.holders, server_count)
     verify_indexes(entry.voter_indexes, state.amendments.index_count)
     if entry.coordinator in state.suspended_servers:
         return Verdict(Rejection.SUSPENDED)
@@ -40,7 +43,7 @@ def judge_cluster_opened(state: ElectionState, entry: entries.ClusterOpened) -> 
     for voter in state.amendments.select_amended_voters(voters):
         if (key := state.amendments.get_granted_key(voter)) and key not in entry.granted_keys:
             unreserved = [item for item in voters if item == voter or item in unreserved]
-    return Verdict(unreserved_voters=tuple(unreserved))
+    return Verdict(unreserved_voters=tuple(unreserved)) if unreserved else ACCEPTED
 
 
 def judge_cluster_reassigned(state: ElectionState, entry: entries.ClusterReassigned) -> Verdict:
@@ -63,7 +66,7 @@ def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommit
         return Verdict(rejection)
     if entry.prefix_digest != state.open_clusters[entry.subtotal.cluster_id].prefix_digest:
         return Verdict(Rejection.WRONG_PREFIX)
-    return Verdict()
+    return ACCEPTED
 
 
 def judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) -> Verdict:
@@ -85,7 +88,8 @@ def _check_membership(state: ElectionState, subtotal: entries.Subtotal) -> Rejec
     # A counted voter is never reserved again, so this check excludes every overlap. It also
     # implies that `voters` are distinct and valid.
     is_reserved = voters == reserved_voters or (
-        len(set(reserved_voters).difference(voters)) == len(reserved_voters) - len(voters)
+        len(voters) <= len(reserved_voters)
+        and len(find_absent_voters(reserved_voters, voters)) == len(reserved_voters) - len(voters)
     )
     if not is_reserved:
         verify_indexes(voters, state.amendments.index_count)
