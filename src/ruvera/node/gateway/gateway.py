@@ -84,7 +84,9 @@ class Gateway:
             self._sample_load,
             lambda: bool(self._sessions) or self.load.limit.is_reduced,
         )
-        context.machine.subscribe(self._handle_entry)
+        context.machine.subscribe(self._handle_opening, entries.ClusterOpened)
+        context.machine.subscribe(self._handle_subtotal, entries.SubtotalCommitted)
+        context.machine.subscribe_unbatched(self._handle_entry)
 
     @property
     def heartbeat_policy(self) -> heartbeats.HeartbeatPolicy:
@@ -241,7 +243,21 @@ class Gateway:
             )
         self._scheduler.enforce_session_limit()
 
-    def _handle_entry(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
+    def _handle_opening(self, _index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
+        casts_by_voter = self._sessions.casts_by_voter
+        if casts_by_voter and isinstance(entry, entries.ClusterOpened) and verdict.is_accepted:
+            for voter in sorted(casts_by_voter.keys() & entry.voter_indexes):
+                self._admitted.advance_casts(casts_by_voter[voter])
+
+    def _handle_subtotal(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
+        casts_by_voter = self._sessions.casts_by_voter
+        if casts_by_voter and isinstance(entry, entries.SubtotalCommitted) and verdict.is_accepted:
+            if voters := casts_by_voter.keys() & entry.subtotal.voter_indexes:
+                for receipt in build_receipts(self._context, index, sorted(voters)):
+                    self._send_receipt(receipt, entry.subtotal.cluster_id)
+            self._admitted.advance_cluster(entry.subtotal.cluster_id)
+
+    def _handle_entry(self, _index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
         casts_by_voter = self._sessions.casts_by_voter
         if isinstance(entry, ElectionCancelled) and verdict.is_accepted:
             for session in [*self._sessions.casts, *self._idle.open_frames]:
@@ -249,14 +265,6 @@ class Gateway:
         if not casts_by_voter or not verdict.is_accepted:
             return
         match entry:
-            case entries.ClusterOpened():
-                for voter in sorted(casts_by_voter.keys() & entry.voter_indexes):
-                    self._admitted.advance_casts(casts_by_voter[voter])
-            case entries.SubtotalCommitted():
-                voters = sorted(casts_by_voter.keys() & entry.subtotal.voter_indexes)
-                for receipt in build_receipts(self._context, index, voters):
-                    self._send_receipt(receipt, entry.subtotal.cluster_id)
-                self._admitted.advance_cluster(entry.subtotal.cluster_id)
             case entries.ClusterReassigned() | entries.ClusterAborted():
                 self._admitted.advance_cluster(entry.cluster_id)
             case entries.GraceEnded() | entries.ElectionClosed() | entries.Recovered():

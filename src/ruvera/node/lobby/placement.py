@@ -4,12 +4,12 @@ Every server derives this from the ledger and the leader's list of live servers.
 disagree for a moment only cost time.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, zip_longest
 from statistics import mode
 
 from ruvera.crypto.hashing import hash_fields
-from ruvera.election.entries import ClusterOpened, Entry, Verdict
+from ruvera.election.entries import ClusterOpened
 from ruvera.election.limits import compute_attester_count
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -73,7 +73,7 @@ class Placement:
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
         self._workers: dict[int, list[int]] = {}
-        context.machine.subscribe(self._handle_entry, ClusterOpened)
+        context.machine.subscribe_openings(self._record_loads)
 
     @property
     def is_local(self) -> bool:
@@ -241,17 +241,14 @@ class Placement:
         missing_rate = min(2 * ROOT_TICKET_RATE - regional_rate, ROOT_TICKET_RATE)
         return missing_rate / max(self.traffic.get_voter_rate(), 1.0)
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
-        if isinstance(entry, ClusterOpened) and verdict.is_accepted:
-            self._record_load(entry)
-
-    def _record_load(self, entry: ClusterOpened) -> None:
-        loads = self._region_loads
+    def _record_loads(self, openings: Sequence[ClusterOpened]) -> None:
+        loads, regions = self._region_loads, self._regions
         for region in loads:
-            loads[region] *= LOAD_DECAY_FACTOR
-        loads[self._regions[entry.coordinator]] += COORDINATION_COST
-        for attester in entry.holders[1 : self._attester_count]:
-            loads[self._regions[attester]] += 1
+            loads[region] *= LOAD_DECAY_FACTOR ** len(openings)
+        for entry in openings:
+            loads[regions[entry.coordinator]] += COORDINATION_COST
+            for attester in entry.holders[1 : self._attester_count]:
+                loads[regions[attester]] += 1
 
     def _get_workers(self, region: int) -> list[int]:
         self._refresh_workers()
