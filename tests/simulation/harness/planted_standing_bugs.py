@@ -6,6 +6,7 @@ from unittest.mock import patch
 from ruvera.crypto import vector_sharing
 from ruvera.ledger import deposits
 from ruvera.ledger.deposits import DepositState
+from ruvera.ledger.pending_deposits import Standing
 from ruvera.protocol import depositor
 from ruvera.protocol.deposit import split_deposit
 from ruvera.trustee.decisions import Decisions
@@ -30,7 +31,9 @@ def open_set_of_five_exclusive_deposits():
 
 
 def take_reserved_voters():
-    return patch.object(DepositState, "reserve_voters", lambda *_: None)
+    return patch.object(
+        deposits, "Standing", lambda may_be_exclusive, _: Standing(may_be_exclusive, False)
+    )
 
 
 def reserve_members_of_sets():
