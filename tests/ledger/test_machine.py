@@ -180,7 +180,7 @@ def test_vouching_for_an_admissible_payload_never_changes_its_verdict(ledger):
     assert prevalidated.committed.counts == (9, 12, 6)
 
 
-def test_vouching_skips_only_the_checks_of_a_clusters_two_entries(ledger):
+def test_vouching_skips_only_the_checks_of_clusters_and_grace_ticks(ledger):
     machine, skipped_types = ElectionMachine(ELECTION.manifest), set()
     for index, (payload, verdict) in enumerate(ledger.log):
         entry = entries.decode_entry(payload)
@@ -197,7 +197,7 @@ def test_vouching_skips_only_the_checks_of_a_clusters_two_entries(ledger):
                 skipped_types.add(type(entry))
         machine.append(payload, verdict)
         machine.commit(index + 1)
-    assert skipped_types == {entries.ClusterOpened, entries.SubtotalCommitted}
+    assert skipped_types == {entries.ClusterOpened, entries.SubtotalCommitted, entries.GraceTicked}
 
 
 def test_listeners_get_only_their_entry_types_or_one_call_for_each_commit():

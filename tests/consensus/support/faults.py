@@ -3,7 +3,7 @@
 from contextlib import contextmanager
 from unittest.mock import patch
 
-from ruvera.consensus import catch_up, log
+from ruvera.consensus import catch_up, log, surge
 from tests.simulation.harness.world import Conditions
 
 FAULT_STEP_COUNT = 300
@@ -81,12 +81,13 @@ class FaultInjector:
 
 @contextmanager
 def use_small_limits():
-    """Make short logs use stored checkpoints, disk reads and transfers of several slices."""
+    """Make short logs use stored checkpoints, disk reads, sliced transfers and surges."""
     with (
         patch.multiple(
             log, CHECKPOINT_INTERVAL_ENTRIES=16, REPLAY_SLICE_ENTRIES=8, CACHE_ENTRIES=4
         ),
         patch.multiple(catch_up, MAX_FETCH_ENTRIES=16, LARGE_GAP_ENTRIES=8, MIN_PROVED_VERDICTS=4),
+        patch.multiple(surge, SURGE_START_RATE=3, SURGE_END_RATE=2, PREVIEW_PAYLOAD_COUNT=2),
     ):
         yield
 

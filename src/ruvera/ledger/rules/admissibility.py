@@ -15,10 +15,11 @@ from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.election.segment_entries import SegmentEncoded, compute_segment_digest
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.indexes import verify_indexes
+from ruvera.ledger.rules.statements import verify_statements
 
 
 def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
-    """Require valid signatures and points for clusters, deposits, segments and trustees."""
+    """Check the signatures and points of clusters, deposits, segments, trustees and grace ticks."""
     if isinstance(entry, entries.ClusterOpened):
         entries.verify_signed_entry(manifest, entry, entry.coordinator)
         fields = (entry.cluster_id, entry.voter_indexes, entry.granted_keys)
@@ -35,6 +36,8 @@ def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
         verify_server_signatures(manifest, digest, entry.attestations, manifest.fault_limit + 1)
     elif isinstance(entry, TrusteeEntry):
         verify_trustee_entry(manifest, entry)
+    elif isinstance(entry, entries.GraceTicked):
+        verify_statements(manifest, entry)
 
 
 def _verify_attested_subtotal(manifest: Manifest, entry: entries.SubtotalCommitted) -> None:

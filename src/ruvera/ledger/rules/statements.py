@@ -34,10 +34,14 @@ def is_statement_quorum(state: ElectionState, entry: JointEntry, signers: Collec
 
 
 def judge_statements(state: ElectionState, entry: JointEntry) -> Verdict:
-    """Accept `entry` if a quorum signed it. Raise VerificationError for an invalid statement."""
+    """Accept `entry` if a quorum signed it. Raise VerificationError for an invalid statement.
+
+    Those of a GraceTicked are part of its admissibility.
+    """
     if not is_statement_quorum(state, entry, [item.server_index for item in entry.statements]):
         return Verdict(Rejection.NO_QUORUM)
-    verify_statements(state.manifest, entry)
+    if not isinstance(entry, entries.GraceTicked):
+        verify_statements(state.manifest, entry)
     return Verdict()
 
 

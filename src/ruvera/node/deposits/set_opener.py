@@ -45,9 +45,9 @@ class SetOpener:
         deposits = state.deposits
         if (totals := (deposits.recorded_count, state.opened_cluster_count)) != self._totals:
             self._totals, self._idle_since_s = totals, now_s
-        has_deposits = (
-            state.phase is Phase.OPEN and deposits.pending.exclusive_count >= MIN_SET_SIZE
-        )
+        # The reserve is nearly always there, and no set takes it while a cluster is open.
+        min_count = MIN_SET_SIZE + (deposits.reserve_size if state.open_clusters else 0)
+        has_deposits = state.phase is Phase.OPEN and deposits.pending.exclusive_count >= min_count
         trustees = deposits.choose_trustees() if has_deposits else ()
         if trustees and state.count_set_members(trustees):
             self._submit_if_due(SetOpened(trustees), now_s)

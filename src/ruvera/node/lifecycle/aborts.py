@@ -24,12 +24,18 @@ class AbortConsent:
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         context, state, now_s = self._context, self._context.state, self._clock.get_time_s()
-        self._start_times_s = {key: self._start_times_s.get(key, {}) for key in state.open_clusters}
-        for cluster_id, start_times_s in self._start_times_s.items():
+        # The clusters that one call sees first share their times, since a surge has hundreds.
+        new_times_s: dict[int | None, float] = {}
+        get_times_s = self._start_times_s.get
+        self._start_times_s = {key: get_times_s(key, new_times_s) for key in state.open_clusters}
+        ages_s: dict[int, float] = {}
+        for key, start_times_s in {id(x): x for x in self._start_times_s.values()}.items():
             # One of f + 1 leaders is honest, and commits a subtotal that the others withheld.
             if len(start_times_s) <= context.manifest.fault_limit:
                 start_times_s.setdefault(context.replica.leader_index, now_s)
-            age_s = now_s - max(start_times_s.values())
             # Nearly every cluster ends sooner, and so costs no digest.
             if now_s - min(start_times_s.values()) >= MIN_ABORT_AGE_S / 2:
+                ages_s[key] = now_s - max(start_times_s.values())
+        for cluster_id, start_times_s in self._start_times_s.items() if ages_s else ():
+            if (age_s := ages_s.get(id(start_times_s))) is not None:
                 yield StatementDraft(ClusterAborted(cluster_id), age_s >= MIN_ABORT_AGE_S)

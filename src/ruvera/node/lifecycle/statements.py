@@ -119,8 +119,9 @@ class StatementExchange:
         context = self._context
         drafts = [draft for source in self._sources for draft in source()]
         previous_collections, self._collections = self._collections, {}
+        digests = {item.entry: digest for digest, item in previous_collections.items()}
         for entry, is_endorsed, request_delay_s, pause_ms in drafts[:MAX_DRAFT_COUNT]:
-            digest = compute_statement_digest(context.manifest.digest, entry)
+            digest = digests.get(entry) or compute_statement_digest(context.manifest.digest, entry)
             collection = previous_collections.get(digest)
             collection = collection or _Collection(entry, RetryingSubmitter(context))
             self._collections[digest] = collection
