@@ -6,6 +6,7 @@ import pytest
 
 from ruvera.consensus.replica import Replica
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.timing import ROOT_TURN_S
 
 
 @pytest.mark.parametrize("server_count", [20])
@@ -13,7 +14,8 @@ from ruvera.node.lobby.placement import Placement
 def test_endorsers_are_exempt_only_as_a_small_share_of_their_region(
     election, monkeypatch, endorser_count, is_exempt
 ):
-    region = (election.find_leader() + 1) % 4
+    root = election.world.hosts[0].program.placement.get_root_lobby()
+    region = min(set(range(4)) - {election.find_leader() % 4, root % 4})
     endorsers = tuple(range(region, 20, 4))[:endorser_count]
     monkeypatch.setattr(Replica, "surge_endorsers", endorsers)
     monkeypatch.setattr(Placement, "is_surging", lambda _: True)
@@ -27,3 +29,12 @@ def test_endorsers_are_exempt_only_as_a_small_share_of_their_region(
     assert selected_servers.isdisjoint(endorsers) == is_exempt
     assert (endorser.gateway.get_max_connection_rate() < inf) == is_exempt
     assert neighbor.gateway.get_max_connection_rate() == inf
+
+
+@pytest.mark.parametrize("server_count", [20])
+def test_leader_cannot_move_the_root_lobby_by_naming_it_an_endorser(election, monkeypatch):
+    placement = election.world.hosts[0].program.placement
+    while (root := placement.get_root_lobby()) % 4 == election.find_leader() % 4:
+        election.world.run_for(ROOT_TURN_S)
+    monkeypatch.setattr(Replica, "surge_endorsers", (root,))
+    assert placement.get_root_lobby() == root

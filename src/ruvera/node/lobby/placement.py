@@ -273,9 +273,11 @@ class Placement:
             is_large = len(workers) >= MIN_REGION_SIZE_TO_EXEMPT_LEADER
             if is_large and workers[-1] == replica.leader_index:
                 workers.pop()
-            others = [server for server in workers if server not in endorsers]
+        self._root = root = self.select_root(turn, chain(*self._workers.values()))
+        # The leader chooses the endorsers, so they must not move the root.
+        for workers in self._workers.values():
+            others = [server for server in workers if server == root or server not in endorsers]
             if len(others) >= (1 - MAX_EXEMPT_ENDORSER_SHARE) * len(workers):
                 workers[:] = others
-        self._root = root = self.select_root(turn, chain(*self._workers.values()))
         # As its region's first lobby, the root has clustermates for the voters that it is handed.
         self._workers[self._regions[root]].sort(key=lambda server: server != root)
