@@ -13,7 +13,13 @@ from random import Random
 import pytest
 
 from ruvera.runtime import Put, PutLogValue, ReplaceRecords, Table
-from ruvera.server.database import LOG_FILE_BYTES, LOG_FILE_NAME, Database, StorageError
+from ruvera.server.database import (
+    DATABASE_FILE_NAME,
+    LOG_FILE_BYTES,
+    LOG_FILE_NAME,
+    Database,
+    StorageError,
+)
 from ruvera.server.storage import BlockingStorage, GroupCommitStorage
 from ruvera.server.synced_file import DiskFile
 from tests.server.support import TIMEOUT_S, wait_until
@@ -77,6 +83,18 @@ def test_damaged_log_file_is_reported_at_every_start(tmp_path, damage):
     for _ in range(2):
         with pytest.raises(StorageError, match=r"is corrupt .*log file.*; move it away"):
             Database(tmp_path, DIGEST)
+
+
+def test_flipped_bit_in_a_block_is_reported_when_it_is_read(tmp_path):
+    with open_directory(tmp_path) as storage:
+        storage.write([*create_round(0), Put(Table.METADATA, b"term", b"1")])
+    path, content = tmp_path / DATABASE_FILE_NAME, create_record(0)[:20]
+    path.write_bytes(path.read_bytes().replace(content, bytes([content[0] ^ 1]) + content[1:]))
+    with (
+        open_directory(tmp_path) as storage,
+        pytest.raises(StorageError, match="checksum mismatch in table log"),
+    ):
+        storage.read_records(0, 1)
 
 
 @pytest.mark.parametrize("max_file_bytes", [20_000, 100_000, LOG_FILE_BYTES + 500_000])
