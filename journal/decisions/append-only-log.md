@@ -16,7 +16,7 @@ a follower's round, and a minimal prototype that appended to a file took 1.0 ms.
 | One queue that syncs both files in turn | A round that shares a transaction with evidence waits for two syncs, which breaks the limit of 3 s for slow disks. | Rejected |
 | Everything in the file, evidence too | Deposits' shares could not be erased. | Rejected |
 | A fixed file of frames, compacted into a flat file of entries | A compaction takes two syncs, and a transaction with rows needs a third mechanism. It would save part of the 14 µs a cluster below. | Not built |
-| A fixed file of frames, compacted into 32 KiB blocks in SQLite | Each transaction is one sync of one file, so every order stays. A start reads 2 MiB. | Chosen |
+| A fixed file of frames, compacted into 32 KiB blocks in SQLite | Each transaction is one sync of one file, so every order stays. A start reads only that file. | Chosen |
 
 ## Torn or corrupt
 
@@ -51,7 +51,7 @@ the next sync would no longer cover the seal.
 
 ## Result
 
-`python -m benchmarks.round_storage --rounds 300`, alternating with the parent commit on the same busy machine. CPU includes the loop's sleep.
+`python -m benchmarks.round_storage --rounds 300`, alternating with the parent commit on the same busy machine, with a file of 2 MiB. CPU includes the loop's sleep.
 
 | Entries a round | Figure | SQLite rows | Log file |
 | --- | --- | --- | --- |
@@ -64,7 +64,16 @@ the next sync would no longer cover the seal.
 So storage was about 1.1 ms of a round, and not the 1.9 ms between the model and the prototype. The rest is messages and signatures.
 A cluster's two entries cost about 14 µs instead of 23.
 
-**Costs.** A compaction's round is slower, which raises p99 in a surge. A data directory has 2 MiB more, and opens 10 to 30 ms later.
+| File size, at 70 entries a round | CPU, ms | p99, ms | Longest staging on the event loop, ms |
+| --- | --- | --- | --- |
+| 2 MiB | 1.32 to 1.37 | 29 to 51 | 4.4 to 7.3 |
+| 1 MiB (**chosen**) | 1.29 to 1.33 | 18 to 30 | 3.2 to 3.9 |
+| 512 KiB | 1.13 to 1.35 | 21 to 42 | 2.1 |
+
+A smaller file would compact more often than every 80 rounds at low load. A directory with 602,000 entries, 403 MB, opened in 7 ms, and
+reading every entry took 1.2 s with a warm cache.
+
+**Costs.** A compaction's round is slower, which raises p99 in a surge. A data directory has 1 MiB more, and opens 10 to 30 ms later.
 A read of one old entry decodes its 32 KiB block. A transaction with evidence costs about what it did.
 
 ## Tests that changed

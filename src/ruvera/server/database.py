@@ -27,7 +27,7 @@ DATABASE_FILE_NAME = "tally.sqlite"
 LOG_FILE_NAME = "tally.log"
 LOCK_FILE_NAME = "lock"
 # A compaction stages up to this many bytes on the event loop.
-LOG_FILE_BYTES = 2 * 2**20
+LOG_FILE_BYTES = 2**20
 # A WAL checkpoint takes three more fsyncs, which the ledger takes for a stall on a slow disk. After
 # a slow commit, the WAL therefore grows to 256 MiB instead of 4 MB.
 SLOW_COMMIT_S = 0.75
