@@ -26,8 +26,6 @@ from ruvera.node.deposits.messages import (
 from ruvera.node.deposits.monitor import TRUSTEE_TIMEOUT_S
 from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.evidence.messages import StoreEvidence
-from ruvera.node.gateway import cast_deposits
-from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
 from tests.simulation.harness.final_checks import finish_election
@@ -130,19 +128,6 @@ def test_a_gateway_refuses_the_deposit_of_another_voter(election):
     election.world.run_for(1)
     assert device.received[-1].reason is frames.RefusalReason.INVALID_BALLOT
     assert not list_entries(election, DepositsRecorded)
-
-
-def test_a_gateway_requests_deposits_itself_and_within_its_rate(election, monkeypatch):
-    monkeypatch.setattr(cast_deposits, "compute_max_deposit_rate", lambda _: 3 * 5)
-    record_messages(election, SubmitTickets, should_drop=lambda _: True)
-    devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
-    for duration_s, fallback_count in [(1.9, None), (0.3, 3), (3.2, 12)]:
-        election.world.run_for(duration_s)
-        requests = (
-            item for device in devices for item in list_frames(device, frames.DepositRequest)
-        )
-        expected = [True] * RESERVE_SIZE + [False] * fallback_count if fallback_count else []
-        assert [item.is_exclusive for item in requests] == expected
 
 
 def test_a_depositor_occupies_no_admission_slot_and_gets_its_proof_again(election):

@@ -26,8 +26,9 @@ from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit_copy
 from ruvera.runtime import ConditionalTimer, call_periodically
 
 COPY_DELAY_S = ROUND_TIMEOUT_S
-# The share of the highest deposit rate that is copied at once, averaged over COPY_DELAY_S.
-IMMEDIATE_RATE_SHARE = 0.02
+# The immediate copies of all servers together, as a share of the highest deposit rate and averaged
+# over COPY_DELAY_S. So their cost does not grow with the number of servers.
+IMMEDIATE_COPY_SHARE = 0.16
 SCAN_INTERVAL_S = 5 * PEER_TIMEOUT_S
 # An operator waits for `is_restored` before replacing another disk.
 RESTORE_SCAN_INTERVAL_S = PEER_TIMEOUT_S / 2
@@ -64,7 +65,8 @@ class DepositCopier:
         self._timer = ConditionalTimer(
             context.runtime, TICK_INTERVAL_S, self._send_requests, lambda: bool(self._searches)
         )
-        immediate_rate = IMMEDIATE_RATE_SHARE * compute_max_deposit_rate(context.manifest)
+        copy_rate = IMMEDIATE_COPY_SHARE * compute_max_deposit_rate(context.manifest)
+        immediate_rate = copy_rate / context.manifest.server_count
         self._bucket = TokenBucket(context.runtime, COPY_DELAY_S, lambda: immediate_rate)
         context.machine.subscribe(self._handle_entry, DepositsRecorded, SetRestored)
         context.runtime.subscribe(DepositCopyRequest, self._handle_request)

@@ -27,12 +27,16 @@ from ruvera.runtime import ConditionalTimer
 
 # Twice the usual reply time of a holder in another region.
 UPLOAD_TIMEOUT_S = 0.4 * PEER_TIMEOUT_S
+# A retry to holders that are only slow adds to their load, so the timeout follows the last upload.
+MAX_UPLOAD_TIMEOUT_S = 4 * PEER_TIMEOUT_S
 # The device then repeats its deposit on another gateway.
 BATCH_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # The unrecorded deposits of one gateway fill at most this many batches.
 MAX_BATCH_COUNT = 40
 # With fewer batches in progress, a deposit waits for no other.
 MIN_BATCH_COUNT_TO_WAIT = 2
+# A slower ledger or slower holders then get larger batches instead of more.
+MAX_OPEN_BATCH_COUNT = 4
 
 
 @dataclass(slots=True)
@@ -40,7 +44,7 @@ class _Batch:
     summaries: tuple[DepositSummary, ...]
     upload: Upload
     submitter: RetryingSubmitter
-    expires_at_s: float
+    started_s: float
     payload: bytes | None = None
 
 
@@ -57,6 +61,7 @@ class DepositRecorder:
         self._queue: dict[DepositSummary, Deposit] = {}
         self._batches: dict[bytes, _Batch] = {}
         self._last_batch_s = -inf
+        self._upload_duration_s = 0.0
         self._timer = ConditionalTimer(
             context.runtime, TICK_INTERVAL_S, self._handle_tick, lambda: bool(self._voters)
         )
@@ -64,6 +69,15 @@ class DepositRecorder:
 
     def __len__(self) -> int:
         return len(self._voters)
+
+    @property
+    def is_delayed(self) -> bool:
+        """Whether a batch has been in progress for PEER_TIMEOUT_S."""
+        batch, now_s = (
+            next(iter(self._batches.values()), None),
+            self._context.runtime.get_monotonic_s(),
+        )
+        return batch is not None and now_s - batch.started_s >= PEER_TIMEOUT_S
 
     def subscribe(self, listener: Callable[[list[int]], None]) -> None:
         """Call `listener` with the voters of each batch that has a verdict or has timed out."""
@@ -104,10 +118,14 @@ class DepositRecorder:
 
     def _start_due_batches(self) -> None:
         now_s = self._context.runtime.get_monotonic_s()
-        while self._queue and (
-            len(self._batches) < MIN_BATCH_COUNT_TO_WAIT
-            or len(self._queue) >= self._max_batch_size
-            or now_s - self._last_batch_s >= BATCH_INTERVAL_S
+        while (
+            self._queue
+            and len(self._batches) < MAX_OPEN_BATCH_COUNT
+            and (
+                len(self._batches) < MIN_BATCH_COUNT_TO_WAIT
+                or len(self._queue) >= self._max_batch_size
+                or now_s - self._last_batch_s >= BATCH_INTERVAL_S
+            )
         ):
             self._last_batch_s = now_s
             self._start_batch(tuple(islice(self._queue, self._max_batch_size)))
@@ -122,21 +140,22 @@ class DepositRecorder:
             StoreDeposits(tuple(map(self._queue.pop, summaries))),
             digest,
             partial(self._submit_batch, digest, election_key),
-            UPLOAD_TIMEOUT_S,
+            min(max(UPLOAD_TIMEOUT_S, 2 * self._upload_duration_s), MAX_UPLOAD_TIMEOUT_S),
             has_spares=not context.replica.lagging_servers or not self._placement.is_surging(),
         )
-        expires_at_s = context.runtime.get_monotonic_s() + BATCH_TIMEOUT_S
-        self._batches[digest] = _Batch(summaries, upload, RetryingSubmitter(context), expires_at_s)
+        now_s = context.runtime.get_monotonic_s()
+        self._batches[digest] = _Batch(summaries, upload, RetryingSubmitter(context), now_s)
 
     def _submit_batch(self, digest: bytes, election_key: bytes, holders: Holders) -> None:
         batch = self._batches[digest]
+        self._upload_duration_s = self._context.runtime.get_monotonic_s() - batch.started_s
         batch.payload = encode_entry(DepositsRecorded(batch.summaries, election_key, *holders))
         batch.submitter.submit_if_due(batch.payload)
 
     def _handle_tick(self) -> None:
         now_s = self._context.runtime.get_monotonic_s()
         for digest, batch in list(self._batches.items()):
-            if now_s >= batch.expires_at_s:
+            if now_s - batch.started_s >= BATCH_TIMEOUT_S:
                 self._finish_batch(digest)
             elif batch.payload is None:
                 batch.upload.retry_if_due()

@@ -1,8 +1,8 @@
 """The deposit of each cast on a gateway. It runs beside the cast's ticket or seat.
 
-    NONE -> QUEUED -> REQUESTED -> SUBMITTED -> PROVEN
+    NONE -> REQUESTED -> DEFERRED -> SUBMITTED -> PROVEN
 
-A cast that only a set can count, or that has sent a deposit, skips QUEUED.
+A cast that only a set can count skips DEFERRED.
 Any state is followed by PROVEN once the ledger has a deposit of the voter, whichever device or
 gateway made it.
 """
@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from ruvera.election import deposit_entries, entries
-from ruvera.election.limits import compute_max_deposit_rate
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.recorder import DepositRecorder
@@ -20,18 +19,17 @@ from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.gateway.admission import build_refusal
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.deadlines import Deadlines
+from ruvera.node.gateway.deposit_backlog import DepositBacklog
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.messages import RequestExclusiveDeposit
+from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import PEER_TIMEOUT_S, TICK_INTERVAL_S
-from ruvera.node.token_bucket import TokenBucket
 from ruvera.protocol import frames
 from ruvera.protocol.frames import DepositKind, RefusalReason
-from ruvera.runtime import ConditionalTimer
 from ruvera.serialization import encode
 
 # Most casts have a receipt by then, and a deposit's proof follows within 3 s of the cast.
 REQUEST_DELAY_S = 2 * PEER_TIMEOUT_S
-REQUEST_BURST_S = 5 * PEER_TIMEOUT_S
 # A later request could miss the end of the grace.
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
 
@@ -40,8 +38,8 @@ class DepositState(Enum):
     """What the deposit of a cast waits for."""
 
     NONE = auto()  # REQUEST_DELAY_S, or a lobby's request
-    QUEUED = auto()  # this gateway's share of the request rate, and the end of an overload
     REQUESTED = auto()  # the device's Deposit
+    DEFERRED = auto()  # its release from the backlog
     SUBMITTED = auto()  # the holders and the ledger
     PROVEN = auto()  # a subtotal
 
@@ -56,7 +54,7 @@ class _Deposit:
 
 
 class CastDeposits:
-    """Has the admitted casts and those that wait for a set.
+    """Has every cast but those that an outage holds.
 
     `on_change` gets a cast whose `may_take_seat` or `should_wait_for_set` may have changed.
     """
@@ -66,33 +64,31 @@ class CastDeposits:
         context: NodeContext,
         recorder: DepositRecorder,
         clock: ElectionClock,
-        is_overloaded: Callable[[], bool],
+        traffic: TrafficMeter,
+        is_congested: Callable[[], bool],
         on_change: Callable[[Cast], None],
     ) -> None:
         self.request_count = 0
         self._context = context
         self._recorder = recorder
         self._clock = clock
-        self._is_overloaded = is_overloaded
         self._on_change = on_change
         self._deposits: dict[int, dict[bytes, _Deposit]] = {}  # By voter index and join ID.
-        self._queue: dict[_Deposit, None] = {}
         self._unproven_exclusive: set[_Deposit] = set()
-        self._bucket = TokenBucket(context.runtime, REQUEST_BURST_S, self._compute_request_rate)
-        self._deadlines = Deadlines(context.runtime, self._queue_request)
-        self._timer = ConditionalTimer(
-            context.runtime, TICK_INTERVAL_S, self._serve_queue, lambda: bool(self._queue)
-        )
+        self._backlog = DepositBacklog(context, clock, traffic, is_congested, self._record_deposit)
+        self._deadlines = Deadlines(context.runtime, self._handle_deadline)
         recorder.subscribe(self._advance_voters)
         context.runtime.subscribe(RequestExclusiveDeposit, self._handle_lobby_request)
 
     @property
-    def queued_count(self) -> int:
-        """The number of requests that the rate limit or an overload delays."""
-        return len(self._queue)
+    def deferred_count(self) -> int:
+        """The number of fallback deposits that wait for spare capacity."""
+        return len(self._backlog)
 
     def add_cast(self, cast: Cast) -> None:
         """Prove the voter's deposit to `cast`, or request one when it is due."""
+        if self._get_deposit(cast):
+            return
         deposit = _Deposit(cast, cast.hello.deposit_kind is DepositKind.EXCLUSIVE)
         self._deposits.setdefault(cast.voter_index, {})[cast.join_id] = deposit
         self._send_proof(deposit)
@@ -115,6 +111,7 @@ class CastDeposits:
             del self._deposits[cast.voter_index][cast.join_id]
             if not self._deposits[cast.voter_index]:
                 del self._deposits[cast.voter_index]
+            self._backlog.handle_departure(cast.voter_index)
 
     def may_take_seat(self, cast: Cast) -> bool:
         """Return whether a peer cluster could count `cast`."""
@@ -136,22 +133,35 @@ class CastDeposits:
         )
 
     def handle_deposit(self, cast: Cast, frame: frames.Deposit) -> None:
-        """Verify and record the answer to a request. Any other Deposit is ignored."""
-        deposit, amendments = self._get_deposit(cast), self._context.state.amendments
+        """Record or defer the answer to a request. Any other Deposit is ignored."""
+        deposit = self._get_deposit(cast)
         if deposit is None or deposit.state is not DepositState.REQUESTED:
             return
+        self._set_state(deposit, DepositState.DEFERRED, frame.public.is_exclusive)
+        if self.may_take_seat(cast):
+            self._backlog.add_deposit(cast.voter_index, frame, cast.hello.response_time_ms)
+            self._on_change(cast)
+        else:
+            self._backlog.discard_deposit(cast.voter_index)
+            self._record_deposit(cast.voter_index, frame)
+
+    def _record_deposit(self, voter_index: int, frame: frames.Deposit) -> None:
+        deposits = self._deposits.get(voter_index, {}).values()
+        deferred = [item for item in deposits if item.state is DepositState.DEFERRED]
         try:
-            if frame.public.join.header.voter_index != cast.voter_index:
-                raise VerificationError(f"the deposit is not of voter {cast.voter_index}")
+            if frame.public.join.header.voter_index != voter_index:
+                raise VerificationError(f"the deposit is not of voter {voter_index}")
             summary = summarize_deposit(self._context, frame)
-            if summary.granted_key != amendments.get_granted_key(cast.voter_index):
+            if summary.granted_key != self._context.state.amendments.get_granted_key(voter_index):
                 raise VerificationError("a withdrawn key signed the deposit's join")
         except VerificationError:
-            self._refuse_cast(cast, RefusalReason.INVALID_BALLOT)
+            for deposit in deferred:
+                self._refuse_cast(deposit.cast, RefusalReason.INVALID_BALLOT)
             return
         self._recorder.add_deposit(frame, summary)
-        self._set_state(deposit, DepositState.SUBMITTED, summary.is_exclusive)
-        self._advance_deposit(deposit)
+        for deposit in deferred:
+            self._set_state(deposit, DepositState.SUBMITTED, deposit.is_exclusive)
+            self._advance_deposit(deposit)
 
     def handle_entry(self, entry: entries.Entry) -> None:
         """Act on the accepted `entry`, after the gateway has sent its receipts."""
@@ -178,14 +188,11 @@ class CastDeposits:
     def _set_state(self, deposit: _Deposit, state: DepositState, is_exclusive: bool) -> None:
         self._discard_from_indexes(deposit)
         deposit.state, deposit.is_exclusive = state, is_exclusive
-        if state is DepositState.QUEUED:
-            self._queue[deposit] = None
-        elif is_exclusive and state is not DepositState.PROVEN:
+        if is_exclusive and state is not DepositState.PROVEN:
             self._unproven_exclusive.add(deposit)
 
     def _discard_from_indexes(self, deposit: _Deposit) -> None:
         self._deadlines.discard_item(deposit)
-        self._queue.pop(deposit, None)
         self._unproven_exclusive.discard(deposit)
 
     def _advance_voters(self, voter_indexes: Iterable[int]) -> None:
@@ -214,25 +221,20 @@ class CastDeposits:
             proven := self._recorder.prove_deposit(deposit.cast.voter_index)
         ):
             self._set_state(deposit, DepositState.PROVEN, deposit.is_exclusive)
+            self._backlog.discard_deposit(deposit.cast.voter_index)
             deposit.cast.session.send_frame(encode(frames.Deposited(proven)))
 
-    def _queue_request(self, deposit: _Deposit) -> None:
-        self._set_state(deposit, DepositState.QUEUED, deposit.is_exclusive)
-        self._timer.start()
-        self._serve_queue()
-
-    def _serve_queue(self) -> None:
-        while self._queue and self._context.is_voting_live and not self._is_overloaded():
-            if not self._bucket.take_token():
-                return
-            deposit = next(iter(self._queue))
+    def _handle_deadline(self, deposit: _Deposit) -> None:
+        if self._context.is_voting_live:
             self._send_request(deposit)
             self._on_change(deposit.cast)
+        else:
+            due_s = self._context.runtime.get_monotonic_s() + TICK_INTERVAL_S
+            self._deadlines.schedule_item(deposit, due_s)
 
     def _handle_lobby_request(self, _sender: int, message: RequestExclusiveDeposit) -> None:
         deposit = self._deposits.get(message.voter_index, {}).get(message.join_id)
-        is_unasked = deposit and deposit.state in (DepositState.NONE, DepositState.QUEUED)
-        if deposit and is_unasked and self._may_be_exclusive(deposit.cast):
+        if deposit and deposit.state is DepositState.NONE and self._may_be_exclusive(deposit.cast):
             self._send_request(deposit, has_lobby_request=True)
             self._on_change(deposit.cast)
 
@@ -262,12 +264,6 @@ class CastDeposits:
         deposits = self._context.state.deposits
         exclusive_count = deposits.pending.exclusive_count + len(self._unproven_exclusive)
         return exclusive_count < deposits.reserve_size and self._may_be_exclusive(cast)
-
-    def _compute_request_rate(self) -> float:
-        context = self._context
-        return compute_max_deposit_rate(context.manifest) / max(
-            1, len(context.replica.live_servers)
-        )
 
     def _refuse_cast(self, cast: Cast, reason: RefusalReason) -> None:
         cast.session.finish(build_refusal(self._context, reason, cast.voter_index))

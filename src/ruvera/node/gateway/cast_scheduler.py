@@ -100,7 +100,9 @@ class CastScheduler:
         elif self._load.is_shedding_voters():
             session.redirect()
         else:
+            admission.verify_period(self._clock)
             self._queue_cast(cast, self._queue.estimate_drain_s(cast.arrived_s))
+            self._deposits.add_cast(cast)
 
     def handle_transition(self, previous_state: State) -> None:
         """Bound the pending sessions, and use the capacity that one in `previous_state` freed."""

@@ -59,12 +59,13 @@ class Gateway:
         self._runtime = runtime = context.runtime
         self._placement = placement
         self._clock = clock
+        self._recorder = recorder
         self._availability = Availability(context)
         self._outbox = DissolveOutbox(context)
         self._idle = IdleSessions(context, clock, recorder)
         self._queue = AdmissionQueue()
         self.deposits = CastDeposits(
-            context, recorder, clock, lambda: self.is_overloaded, self._advance_cast
+            context, recorder, clock, placement.traffic, self._is_congested, self._advance_cast
         )
         self._admitted = AdmittedCasts(
             context, placement, evidence, rosters, self._availability, self.deposits
@@ -168,6 +169,9 @@ class Gateway:
                 if isinstance(frame, frames.Deal):
                     cast.dealt_cluster_id = frame.cluster_id
                 self._admitted.forward_reply(cast, frame, data)
+
+    def _is_congested(self) -> bool:
+        return self.is_overloaded or self.load.is_event_loop_busy or self._recorder.is_delayed
 
     def _advance_cast(self, cast: Cast) -> None:
         self._admitted.advance_casts([cast])

@@ -13,6 +13,9 @@ CONGESTED_LAG_S = 0.08
 # In a surge, lag in the ledger often comes from a relay or the leader, and fewer voters than this
 # would leave the other servers idle.
 MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
+# On all gateways together. Slow servers would let the clusters of more voters time out.
+MIN_TOTAL_VOTER_COUNT = 4 * MIN_LIMIT
+MIN_VOTER_COUNT = 6
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 
@@ -37,6 +40,11 @@ class LoadControl:
         self._availability = availability
         self._admitted = admitted
 
+    @property
+    def is_event_loop_busy(self) -> bool:
+        """Whether this server is close to congestion."""
+        return self.event_loop_lag_s > CONGESTED_LAG_S / 2
+
     def is_shedding_voters(self) -> bool:
         """Return whether rounds wait for this server, and other gateways can take its voters."""
         replica = self._context.replica
@@ -45,7 +53,7 @@ class LoadControl:
 
     def update_heartbeat_policy(self) -> None:
         """Derive `heartbeat_policy` from the current load and availability."""
-        is_busy = self.event_loop_lag_s > CONGESTED_LAG_S / 2 or self.limit.is_reduced
+        is_busy = self.is_event_loop_busy or self.limit.is_reduced
         self._availability.is_busy = is_busy
         is_busy = is_busy or self._placement.is_surging()
         self.heartbeat_policy = heartbeats.HeartbeatPolicy(
@@ -67,4 +75,10 @@ class LoadControl:
                 self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
             )
             is_congested = self._context.replica.is_leader_congested or lag_s > CONGESTED_LAG_S
-            self.limit.record_sample(voter_count, is_lagging or is_congested)
+            self.limit.record_sample(voter_count, is_lagging or is_congested, self._get_min_limit())
+
+    def _get_min_limit(self) -> int:
+        if self._placement.is_surging():
+            return MIN_LIMIT
+        share = MIN_TOTAL_VOTER_COUNT // max(len(self._context.replica.live_servers), 1)
+        return min(max(share, MIN_VOTER_COUNT), MIN_LIMIT)

@@ -1,0 +1,115 @@
+"""Decides when a gateway records the deposits that it has received.
+
+Receiving a deposit costs one frame, but recording it costs about as much as a ballot. If every cast
+that takes 2 s had its fallback recorded, a slow system would double its own load and stay slow. So
+a fallback that a peer cluster may still make unnecessary waits in memory, unverified, while the gateway
+is congested. Otherwise it is recorded if its device has left or is slow, or if the fallbacks stay a
+small share of the traffic. Just before the grace ends, all are recorded.
+
+A deferral delays only the proof. See journal/decisions/deposit-feedback.md.
+"""
+
+from collections.abc import Callable
+from math import inf
+
+from ruvera.election.limits import compute_max_deposit_rate
+from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lobby.traffic import TrafficMeter
+from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.token_bucket import TokenBucket
+from ruvera.protocol import frames
+from ruvera.runtime import ConditionalTimer
+
+# Fallbacks a second on all gateways together. More casts than this fill clusters within 2 s.
+BASE_RATE = 12.0
+TRAFFIC_SHARE = 0.05
+BURST_S = 20 * PEER_TIMEOUT_S
+MIN_BURST_COUNT = 4
+# A device that was only excluded from a cluster has sent its deposit again by then.
+DEPARTURE_DELAY_S = PEER_TIMEOUT_S
+# Load does not delay such a device's cluster as much as the device itself does.
+SLOW_RESPONSE_TIME_MS = 1000 * PEER_TIMEOUT_S
+FINAL_PERIOD_S = DEVICE_TIMEOUT_S
+MAX_DEPOSIT_COUNT = 5000
+MAX_RELEASES_PER_ITERATION = 20
+
+
+class DepositBacklog:
+    """Holds at most one deposit for each voter, oldest first, and passes it to `on_due`."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        clock: ElectionClock,
+        traffic: TrafficMeter,
+        is_congested: Callable[[], bool],
+        on_due: Callable[[int, frames.Deposit], None],
+    ) -> None:
+        self._context = context
+        self._clock = clock
+        self._traffic = traffic
+        self._is_congested = is_congested
+        self._on_due = on_due
+        self._deposits: dict[int, frames.Deposit] = {}
+        self._bucket = TokenBucket(context.runtime, BURST_S, self._compute_rate, MIN_BURST_COUNT)
+        self._departure_times_s: dict[int, float] = {}
+        self._timer = ConditionalTimer(
+            context.runtime, TICK_INTERVAL_S, self._release_due_deposits, lambda: bool(self)
+        )
+
+    def __len__(self) -> int:
+        return len(self._deposits)
+
+    def add_deposit(self, voter_index: int, deposit: frames.Deposit, response_time_ms: int) -> None:
+        """Hold the unverified fallback `deposit` of a connected device, unless it is due now."""
+        self._departure_times_s.pop(voter_index, None)
+        self._deposits[voter_index] = deposit
+        if response_time_ms >= SLOW_RESPONSE_TIME_MS and not self._is_congested():
+            self._release_deposit(voter_index)
+        elif len(self._deposits) > MAX_DEPOSIT_COUNT:
+            self._release_deposit(next(iter(self._deposits)))
+        self._release_due_deposits()
+        self._timer.start()
+
+    def discard_deposit(self, voter_index: int) -> None:
+        """Forget the voter's deposit, if there is one."""
+        self._deposits.pop(voter_index, None)
+        self._departure_times_s.pop(voter_index, None)
+
+    def handle_departure(self, voter_index: int) -> None:
+        """Record that a cast of the voter has ended on this gateway."""
+        if self._context.state.get_receipt_index(voter_index) is not None:
+            self.discard_deposit(voter_index)
+        elif voter_index in self._deposits:
+            self._departure_times_s.setdefault(voter_index, self._context.runtime.get_monotonic_s())
+
+    def _release_due_deposits(self) -> None:
+        for _ in range(MAX_RELEASES_PER_ITERATION):
+            if (voter_index := self._select_due_voter()) is None:
+                return
+            self._release_deposit(voter_index)
+
+    def _select_due_voter(self) -> int | None:
+        clock, oldest_voter = self._clock, next(iter(self._deposits), None)
+        if clock.period is not frames.Period.OPEN and (
+            clock.get_remaining_grace_s() <= FINAL_PERIOD_S
+        ):
+            return oldest_voter
+        if oldest_voter is None or self._is_congested():
+            return None
+        voter_index, departure_s = next(iter(self._departure_times_s.items()), (None, inf))
+        if self._context.runtime.get_monotonic_s() - departure_s >= DEPARTURE_DELAY_S:
+            return voter_index
+        return oldest_voter if self._bucket.take_token() else None
+
+    def _release_deposit(self, voter_index: int) -> None:
+        deposit = self._deposits[voter_index]
+        self.discard_deposit(voter_index)
+        if self._context.state.get_receipt_index(voter_index) is None:
+            self._on_due(voter_index, deposit)
+
+    def _compute_rate(self) -> float:
+        context, rate = self._context, BASE_RATE + TRAFFIC_SHARE * self._traffic.get_voter_rate()
+        gateway_count = max(1, len(context.replica.live_servers))
+        return min(rate, compute_max_deposit_rate(context.manifest)) / gateway_count

@@ -1,0 +1,114 @@
+"""A gateway requests every deposit after 2 s, but records fallbacks only with spare capacity."""
+
+import pytest
+
+from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
+from ruvera.node.deposits.recorder import MAX_OPEN_BATCH_COUNT
+from ruvera.node.gateway import deposit_backlog
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.protocol import frames
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
+from tests.simulation.harness.observers import list_entries, record_messages
+from tests.support.deposit_ballots import create_test_deposit
+
+RESERVE_SIZE = 12
+
+
+@pytest.fixture
+def election(standing_election):
+    return standing_election
+
+
+@pytest.fixture
+def full_reserve(election):
+    election.schedule_close(600)
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE, spread_s=1, rtt_ms=70.0))
+
+
+def set_event_loop_lag(election, lag_s):
+    for node in election.list_honest_nodes():
+        node.gateway.load.event_loop_lag_s = lag_s
+
+
+def count_recorded_fallbacks(election):
+    entries = list_entries(election, DepositsRecorded)
+    return sum(not item.is_exclusive for entry in entries for item in entry.deposits)
+
+
+def send_fallbacks(election, voter_indexes):
+    """Connect devices that get no seat to one gateway, and answer its requests."""
+    record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    key = election.fetch_election_key()
+    devices = {
+        voter: RawDevice(election, 1, election.create_hello(voter)) for voter in voter_indexes
+    }
+    election.world.run_for(2.2)
+    for voter, device in devices.items():
+        assert frames.DepositRequest(False) in device.received
+        device.send_frame(
+            create_test_deposit(election.configuration, key, voter, is_exclusive=False)
+        )
+
+
+def test_gateway_requests_all_deposits_after_two_seconds(election):
+    record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
+    for duration_s, expected in [(1.9, []), (0.3, [True] * RESERVE_SIZE + [False] * 12)]:
+        election.world.run_for(duration_s)
+        received = (frame for device in devices for frame in device.received)
+        requests = (frame for frame in received if isinstance(frame, frames.DepositRequest))
+        assert [request.is_exclusive for request in requests] == expected
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, monkeypatch):
+    monkeypatch.setattr(deposit_backlog, "BASE_RATE", 0.5 * len(election.world.hosts))
+    send_fallbacks(election, range(100, 124))
+    for duration_s, expected_count in [(1, 10), (8, 14)]:
+        election.world.run_for(duration_s)
+        assert count_recorded_fallbacks(election) == expected_count
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(election):
+    set_event_loop_lag(election, 0.05)
+    devices = election.add_devices(40, rtt_ms=600.0)
+    election.wait_for_devices(devices)
+    assert sum(node.gateway.deposits.request_count for node in election.list_honest_nodes()) >= 52
+    set_event_loop_lag(election, 0.0)
+    election.world.run_for(5)
+    assert all(election.get_state().get_receipt_index(item.row.voter_index) for item in devices)
+    assert count_recorded_fallbacks(election) == 0
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize("stays_congested", [False, True])
+def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_congested):
+    with monkeypatch.context() as patch:
+        limit_capacity(election, patch, 0)
+        election.wait_for_devices(election.add_leaving_devices(20, spread_s=1, rtt_ms=70.0))
+        election.world.run_for(20)
+        assert count_recorded_fallbacks(election) == 0
+    set_event_loop_lag(election, 0.05 * stays_congested)
+    election.world.run_for(3)
+    assert count_recorded_fallbacks(election) == (0 if stays_congested else 20)
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == RESERVE_SIZE + 20
+
+
+def test_slow_holders_get_larger_batches_instead_of_more(election):
+    record_messages(election, UploadAttested, should_drop=lambda _: True)
+    messages = record_messages(election, StoreDeposits)
+    with restrict_gateways(election, [1]):
+        election.add_leaving_devices(10, spread_s=8, rtt_ms=70.0)
+        election.world.run_for(12)
+    assert len(set(messages)) == MAX_OPEN_BATCH_COUNT
+
+
+@pytest.mark.parametrize(("server_count", "expected_limit"), [(4, MIN_LIMIT), (12, 20)])
+def test_minimum_concurrency_limit_does_not_grow_with_the_servers(election, expected_limit):
+    load = election.world.hosts[1].program.gateway.load
+    assert load._get_min_limit() == expected_limit
