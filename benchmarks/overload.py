@@ -25,7 +25,7 @@ from ruvera.errors import RuveraError
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_with_background
-from ruvera.simulator.workload import read_trace
+from ruvera.simulator.workload import read_faults, read_trace
 
 PROBE_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 10.0
@@ -131,6 +131,7 @@ def print_service_order(history_path: Path) -> None:
 
 @click.command()
 @click.option("--trace", "trace_path", type=click.Path(exists=True, path_type=Path), required=True)
+@click.option("--faults", "faults_path", type=click.Path(exists=True, path_type=Path))
 @click.option("--output", "output_directory", type=click.Path(path_type=Path), required=True)
 @click.option("--servers", "server_count", default=4)
 @click.option("--busy-loops", "busy_loop_count", default=6, help="Other load on the servers' core.")
@@ -138,6 +139,7 @@ def print_service_order(history_path: Path) -> None:
 @click.option("--grace-s", default=float(DEFAULT_GRACE_S))
 def main(
     trace_path: Path,
+    faults_path: Path | None,
     output_directory: Path,
     server_count: int,
     busy_loop_count: int,
@@ -149,13 +151,14 @@ def main(
     options = SimulationOptions(
         server_count=server_count,
         rows=rows,
+        faults=read_faults(faults_path, server_count) if faults_path else (),
         output_directory=output_directory,
         close_s=max(row.arrival_s for row in rows.values()) + 1,
         grace_s=grace_s,
         worker_count=worker_count,
     )
     simulation = ProbedSimulation(options, busy_loop_count)
-    uvloop.run(simulation.run())
+    print(json.dumps(uvloop.run(simulation.run()).summary))
     print_service_order(output_directory / "history.jsonl")
     for name, durations_s in simulation.probe_durations_s.items():
         print(

@@ -101,11 +101,11 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
 
 def test_slow_holders_get_larger_batches_instead_of_more(election):
     record_messages(election, UploadAttested, should_drop=lambda _: True)
-    messages = record_messages(election, StoreDeposits)
+    records = record_messages(election, StoreDeposits)
     with restrict_gateways(election, [1]):
         election.add_leaving_devices(10, spread_s=8, rtt_ms=70.0)
         election.world.run_for(12)
-    assert len(set(messages)) == MAX_OPEN_BATCH_COUNT
+    assert len({message for _, _, message in records}) == MAX_OPEN_BATCH_COUNT
 
 
 @pytest.mark.parametrize(("server_count", "expected_limit"), [(4, MIN_LIMIT), (12, 20)])

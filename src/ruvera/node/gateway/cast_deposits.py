@@ -81,7 +81,7 @@ class CastDeposits:
         context.runtime.subscribe(RequestExclusiveDeposit, self._handle_lobby_request)
 
     @property
-    def deferred_count(self) -> int:
+    def queued_count(self) -> int:
         """The number of fallback deposits that wait for spare capacity."""
         return len(self._backlog)
 

@@ -2,9 +2,9 @@
 
 Receiving a deposit costs one frame, but recording it costs about as much as a ballot. If every cast
 that takes 2 s had its fallback recorded, a slow system would double its own load and stay slow. So
-a fallback that a peer cluster may still make unnecessary waits in memory, unverified, while the gateway
-is congested. Otherwise it is recorded if its device has left or is slow, or if the fallbacks stay a
-small share of the traffic. Just before the grace ends, all are recorded.
+a fallback that a peer cluster may still make unnecessary waits in memory, unverified, while the
+gateway is congested. Otherwise it is recorded if its device has left or is slow, or if the
+fallbacks stay a small share of the traffic. Just before the grace ends, all are recorded.
 
 A deferral delays only the proof. See journal/decisions/deposit-feedback.md.
 """
