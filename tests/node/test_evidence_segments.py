@@ -19,9 +19,9 @@ from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.mirrors import SimulatedMirror
 from tests.simulation.harness.observers import list_entries, record_messages
+from tests.support.evidence_store import DELETE_ALL_EVIDENCE, fetch_evidence
 
 MAX_CODING_DELAY_S = 10
-DELETE_ALL_EVIDENCE = DeleteRange(Table.EVIDENCE, b"", b"\xff" * 80)
 
 
 @contextmanager
@@ -64,18 +64,11 @@ def wait_for_fragments(election, timeout_s=MAX_CODING_DELAY_S):
     return list_entries(election, SegmentEncoded)
 
 
-def delete_full_copies(election, entries=None):
-    for entry in entries or election.ledger.subtotals:
+def delete_full_copies(election):
+    for entry in election.ledger.subtotals:
         key = entry.subtotal.cluster_id
         for host in election.world.hosts:
             host.disk.write([DeleteRange(Table.EVIDENCE, key, key + b"\xff")])
-
-
-def fetch_evidence(election, server, entry):
-    results = []
-    election.world.hosts[server].program.evidence.fetch(entry, results.append)
-    election.wait_until(lambda: results, 30, "result of the fetch")
-    return results[0]
 
 
 def verify_all_evidence(election, server):

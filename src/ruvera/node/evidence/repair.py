@@ -159,6 +159,9 @@ class EvidenceRepair:
 
     def _update_lost_servers(self, now_s: float) -> None:
         context = self._context
+        is_everyone_live = len(context.replica.live_servers) == context.manifest.server_count
+        if is_everyone_live and self._absent_servers == set() and not self._lost_servers:
+            return
         servers = set(range(context.manifest.server_count)).difference(context.replica.live_servers)
         self._absent_servers = (
             servers if self._absent_servers is None else servers & self._absent_servers

@@ -116,11 +116,11 @@ class SegmentEncoder:
         context, own_index = self._context, self._context.runtime.server_index
         servers, replica = context.manifest.servers, context.replica
         region_counts = Counter([servers[own_index].region])
+        spared_servers = {replica.leader_index, *replica.surge_endorsers, *replica.lagging_servers}
         ranks = {}
         for server in sorted(replica.live_servers, key=lambda item: (item < own_index, item)):
             if server != own_index:
-                is_spared = server == replica.leader_index or server in replica.lagging_servers
-                ranks[server] = (is_spared, region_counts[servers[server].region])
+                ranks[server] = (server in spared_servers, region_counts[servers[server].region])
                 region_counts[servers[server].region] += 1
         return sorted(ranks, key=ranks.__getitem__)
 

@@ -101,9 +101,11 @@ class SegmentSchedule:
             yield range(max(start, gap.start), min(start + size, gap.stop))
 
     def _select_encoder(self, batch: _Batch) -> int:
-        """Take the live servers in turn, except for the leader, whose rounds must not wait."""
+        """Take the live servers in turn, except for those for which the ledger's rounds wait."""
         replica = self._context.replica
-        servers = sorted(set(replica.live_servers) - {replica.leader_index})
-        servers = servers or [self._context.runtime.server_index]
+        servers = sorted(
+            set(replica.live_servers) - {replica.leader_index, *replica.surge_endorsers}
+        )
+        servers = servers or sorted(replica.live_servers) or [self._context.runtime.server_index]
         first_turn = int.from_bytes(hash_fields("segment-encoder", batch.ordinals.start))
         return servers[(first_turn + batch.attempt_count) % len(servers)]
