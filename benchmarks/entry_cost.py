@@ -28,6 +28,7 @@ from ruvera.election.checkpoint import Checkpoint, QuorumKind, ServerSignature
 from ruvera.election.closing_record import FileKeyDirectoryStore
 from ruvera.election.entries import ClusterOpened, SubtotalCommitted, encode_entry
 from ruvera.election.limits import compute_holder_count
+from ruvera.ledger.state import ElectionState
 from ruvera.node.node import TallyNode
 from ruvera.server.database import Database
 from ruvera.server.garbage_collection import reduce_collection_pauses
@@ -47,13 +48,20 @@ ROUNDS_PER_SAVE = 40
 SIGNATURES = bytes(103 * 66)
 
 
+def create_ledger(roll_size: int) -> LedgerBuilder:
+    """Return the ledger of an open election with `roll_size` members."""
+    election = create_test_election(SERVER_COUNT, 1)
+    manifest = replace(election.manifest, roll_size=roll_size)
+    return open_ledger(TestElection(manifest, election.roll, election.identities, ()))
+
+
 def generate_payloads(ledger: LedgerBuilder, cluster_count: int, open_count: int) -> list[bytes]:
     """Return the entries of `cluster_count` clusters, of which `open_count` overlap.
 
     Their signatures are random bytes, because only endorsers read them.
     """
     manifest, state, rng = ledger.manifest, ledger.state, ledger.rng
-    voters = rng.sample(range(ROLL_SIZE), cluster_count * ROSTER_SIZE)
+    voters = rng.sample(range(manifest.roll_size), cluster_count * ROSTER_SIZE)
     payloads, pending = [], deque()
     for offset in range(0, len(voters), ROSTER_SIZE):
         cluster_id, roster = rng.randbytes(32), tuple(voters[offset : offset + ROSTER_SIZE])
@@ -111,22 +119,33 @@ async def apply_rounds(
     await is_durable.wait()
 
 
+async def follow_ledger(
+    ledger: LedgerBuilder,
+    directory: Path,
+    payloads: list[bytes],
+    round_size: int,
+    interval_s: float = 0,
+) -> tuple[float, ElectionState]:
+    """Follow `payloads` on a new server in `directory`. Return the CPU seconds and the state."""
+    initialize_data_directory(directory / "data", ledger.manifest)
+    with start_node(ledger.election, directory) as node:
+        context = node.context.replica._context
+        context.log.append_records([LogRecord(1, *item) for item in ledger.log])
+        await apply_rounds(node, [b""], 1, 0)
+        context.mode, start_s = StartupMode.READY, process_time()
+        await apply_rounds(node, payloads, round_size, interval_s)
+        return process_time() - start_s, node.context.state
+
+
 async def measure_costs(
     ledger: LedgerBuilder, payloads: list[bytes], round_size: int, interval_s: float
 ) -> tuple[float, float]:
     """Return the CPU seconds to follow `payloads`, and to replay them."""
     with TemporaryDirectory(prefix="ruvera-entries-") as name:
         directory = Path(name)
-        initialize_data_directory(directory / "data", ledger.manifest)
-        with start_node(ledger.election, directory) as node:
-            context = node.context.replica._context
-            context.log.append_records([LogRecord(1, *item) for item in ledger.log])
-            await apply_rounds(node, [b""], 1, 0)
-            context.mode, start_s = StartupMode.READY, process_time()
-            await apply_rounds(node, payloads, round_size, interval_s)
-            live_s, state = process_time() - start_s, node.context.state
-            if 2 * len(state.subtotal_indexes) != len(payloads):
-                raise click.ClickException(f"{len(state.subtotal_indexes)} subtotals were counted")
+        live_s, state = await follow_ledger(ledger, directory, payloads, round_size, interval_s)
+        if 2 * len(state.subtotal_indexes) != len(payloads):
+            raise click.ClickException(f"{len(state.subtotal_indexes)} subtotals were counted")
         with start_node(ledger.election, directory) as node:
             start_s = process_time()
             node.context.replica.start()
@@ -146,9 +165,7 @@ def run_benchmark(
     cluster_count: int, round_size: int, interval_s: float, repeat_count: int
 ) -> None:
     """Build one ledger, then follow it and replay it in turn."""
-    election = create_test_election(SERVER_COUNT, 1)
-    manifest = replace(election.manifest, roll_size=ROLL_SIZE)
-    ledger = open_ledger(TestElection(manifest, election.roll, election.identities, ()))
+    ledger = create_ledger(ROLL_SIZE)
     payloads = generate_payloads(ledger, cluster_count, OPEN_ROUND_COUNT * round_size // 2)
     click.echo(f"{sum(map(len, payloads)) / cluster_count:.0f} bytes a cluster")
     logging.disable(logging.WARNING)  # No peer answers a request for evidence.

@@ -1,7 +1,8 @@
 """Random ledgers with trustees, compared with a naive model after every entry.
 
 A second machine gets the same entries, but commits late, speculates on entries that are then
-truncated, and restarts from snapshots. It must reach the same verdicts and the same state.
+truncated, and restarts from snapshots. It must reach the same verdicts and the same state. So must
+a third one, which takes the final ledger in random rounds.
 """
 
 from functools import cache
@@ -29,6 +30,7 @@ from ruvera.ledger.state import Phase
 from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
 from ruvera.protocol.deposit_shares import create_void_proof
 from tests.ledger.deposit_model import DepositModel
+from tests.ledger.round_follower import verify_random_rounds
 from tests.simulation.harness.disk import run_snapshot_writer
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.deposit_ledgers import DepositLedgerBuilder, open_deposit_ledger
@@ -220,6 +222,11 @@ class DepositMachine(RuleBasedStateMachine):
             ledger.append_entry(entries.ClusterAborted(cluster_id, proof))
 
     @rule(rng=RANDOMS)
+    def interleave_clusters(self, rng):
+        for _ in range(6):
+            rng.choice([self.open_cluster, self.end_cluster])(rng)
+
+    @rule(rng=RANDOMS)
     def adopt_cluster_with_the_next_set_id(self, rng):
         ledger, trustees = self.ledger, self.sample_trustees(rng)
         speculative = ledger.state.create_copy()
@@ -316,6 +323,7 @@ class DepositMachine(RuleBasedStateMachine):
             self.ledger.follower.commit(len(self.ledger.log))
             expected_fields = get_state_fields(self.ledger.state)
             assert get_state_fields(self.ledger.follower.committed) == expected_fields
+            verify_random_rounds(self.ledger, self.ledger.rng)
 
     def close_election(self):
         """From any state, honest servers and trustees reach the close."""

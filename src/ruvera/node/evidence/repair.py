@@ -1,8 +1,9 @@
 """Background re-replication of evidence that this server lost or whose holder stays down."""
 
 import logging
+from collections.abc import Sequence
 
-from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
+from ruvera.election.entries import SubtotalCommitted
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import read_evidence
@@ -65,7 +66,7 @@ class EvidenceRepair:
         # On the runtime's clock, and None while the ledger is live.
         self._outage_scan_s: float | None = None
         context.runtime.subscribe(EvidenceMissing, self._handle_missing_evidence)
-        context.machine.subscribe(self._handle_entry, SubtotalCommitted)
+        context.machine.subscribe_subtotals(self._handle_subtotals)
 
     def start(self) -> None:
         """Start the timer."""
@@ -129,20 +130,17 @@ class EvidenceRepair:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
             self._unscanned = range(len(context.state.subtotal_indexes))
 
-    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+    def _handle_subtotals(self, entries: Sequence[SubtotalCommitted]) -> None:
         """Have a holder check its copy, since only an attestation shows that it was sent one.
 
         The first scan covers the entries of a replay.
         """
         runtime = self._context.runtime
-        if (
-            isinstance(entry, SubtotalCommitted)
-            and verdict.is_accepted
-            and self._context.replica.is_ready
-            and self._is_holder(entry)
-            and all(item.server_index != runtime.server_index for item in entry.attestations)
-        ):
-            runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
+        for entry in entries if self._context.replica.is_ready else ():
+            if self._is_holder(entry) and all(
+                item.server_index != runtime.server_index for item in entry.attestations
+            ):
+                runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
 
     def _handle_missing_evidence(self, sender: int, message: EvidenceMissing) -> None:
         context = self._context
@@ -185,8 +183,10 @@ class EvidenceRepair:
         self._scan_times_s = self._scan_times_s or [time_s]
 
     def _is_holder(self, entry: SubtotalCommitted) -> bool:
-        replaced_servers = self._lost_servers.union(self._absent_servers or ())
         own_index = self._context.runtime.server_index
+        if not self._lost_servers and not self._absent_servers:
+            return own_index in self._holders.list_holders(entry)
+        replaced_servers = self._lost_servers.union(self._absent_servers or ())
         return own_index in self._holders.list_current_holders(entry, replaced_servers)
 
     def _repair_subtotal(self, index: int) -> bool:
