@@ -3,6 +3,7 @@
 from copy import deepcopy
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.log import Log
@@ -104,6 +105,16 @@ def test_snapshot_ignores_the_entries_that_commit_before_its_writer_runs(ledger)
             run_snapshot_writer(writer), b"root", ledger.log.__getitem__
         )
         assert get_state_fields(restored.committed) == get_state_fields(expected)
+
+
+def test_voter_table_of_several_pieces_is_restored():
+    manifest, voter = replace(ELECTION.manifest, roll_size=600_000), 599_999
+    machine, restored = ElectionMachine(manifest, SECRET), ElectionMachine(manifest, SECRET)
+    machine.committed.voters.reserve_voters(b"cluster", [0, voter])
+    snapshot = run_snapshot_writer(machine.create_snapshot(b"root"))
+    assert restored.restore_snapshot(snapshot, b"root", [].__getitem__)
+    assert restored.committed.get_reserving_cluster(voter) == b"cluster"
+    assert get_state_fields(restored.committed) == get_state_fields(machine.committed)
 
 
 def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeypatch):

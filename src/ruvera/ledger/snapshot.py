@@ -2,6 +2,7 @@
 
 import hmac
 import pickle
+from array import array
 from collections.abc import Callable
 from functools import cache
 from hashlib import sha256
@@ -13,6 +14,7 @@ from ruvera.ledger.state import ElectionState
 
 # These define the classes in a state, and how entries change it.
 _PACKAGE_NAMES = ("crypto", "election", "ledger")
+_MAX_PIECE_BYTES = 2**20
 
 
 class SnapshotCodec:
@@ -33,11 +35,15 @@ class SnapshotCodec:
         data_hash = sha256()
 
         # The pickler calls this for each frame of 64 KiB, which lets other threads take the GIL.
-        def write_data(data: bytes) -> None:
-            data_hash.update(data)
-            write(data)
+        def write_data(data: bytes | pickle.PickleBuffer) -> None:
+            view = memoryview(data).cast("B")
+            data_hash.update(view)
+            for offset in range(0, len(view), _MAX_PIECE_BYTES):
+                write(bytes(view[offset : offset + _MAX_PIECE_BYTES]))
 
-        pickle.dump(state, SimpleNamespace(write=write_data))
+        pickler = pickle.Pickler(SimpleNamespace(write=write_data), protocol=5)
+        pickler.dispatch_table = {array: _reduce_array}
+        pickler.dump(state)
         write(self._compute_mac(data_hash.digest(), root))
 
     def decode_state(self, snapshot: memoryview, root: bytes) -> ElectionState | None:
@@ -51,6 +57,11 @@ class SnapshotCodec:
     def _compute_mac(self, data_digest: bytes, root: bytes) -> bytes:
         message = hash_fields("snapshot", root, data_digest)
         return hmac.digest(self._key, message, "sha256")
+
+
+def _reduce_array(values: "array[int]") -> tuple[type, tuple[str, pickle.PickleBuffer]]:
+    """Pickle `values` without the copy that `array.__reduce_ex__` makes while it holds the GIL."""
+    return array, (values.typecode, pickle.PickleBuffer(values))
 
 
 @cache

@@ -1,7 +1,6 @@
 """The election state after a prefix of the ledger."""
 
 from array import array
-from collections import Counter
 from collections.abc import Sequence
 from copy import copy
 from enum import Enum
@@ -143,7 +142,7 @@ class ElectionState:
 
         self.open_clusters: dict[bytes, OpenCluster] = {}
         # These four cover the clusters that have a ClusterOpened entry.
-        self.opening_counts: Counter[int] = Counter()  # the open ones, by first coordinator
+        self.opening_counts = [0] * manifest.server_count  # the open ones, by first coordinator
         self.opened_cluster_count = 0
         self.abort_count = 0
         self.failure_scores = FailureScores(manifest.fault_limit)

@@ -50,10 +50,8 @@ class _SyncingStream:
         self._size = self._synced_size = 0
 
     def write(self, data: bytes) -> None:
-        for offset in range(0, len(data), MAX_UNSYNCED_BYTES):
-            chunk = data[offset : offset + MAX_UNSYNCED_BYTES]
-            self._file.write(self._size, chunk)
-            self._size += len(chunk)
-            if self._size >= self._synced_size + MAX_UNSYNCED_BYTES:
-                self._file.sync()
-                self._synced_size = self._size
+        self._file.write(self._size, data)
+        self._size += len(data)
+        if self._size >= self._synced_size + MAX_UNSYNCED_BYTES:
+            self._file.sync()
+            self._synced_size = self._size
