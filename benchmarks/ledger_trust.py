@@ -23,6 +23,8 @@ FUNCTIONS = {
     "follower.verify_append": "signed rounds",
     "leader.sign_append": "signed rounds",
     "follower.is_endorsed": "endorsements",
+    "follower.has_valid_mac": "endorsements",
+    "authentication.PeerKeys.compute_round_macs": "endorsers",
     "endorsement.verify_checkpoint": "endorsers",
     "follower.verify_checkpoint": "unendorsed rounds",
     "leader.verify_server_signature": "leader's certificates",

@@ -17,7 +17,7 @@ Each of the three has an expected failure. We built a fix for each of the last t
 The halted server holds real commits, perhaps their only honest copy, so truncating them is no fix either. After the leader stops, three members and an empty disk remain. Only a new consent or a smaller quorum can start those.
 For the forced recovery, the reachable servers cannot tell the silent one from an honest holder of the only copy of a commit.
 
-**Seed 733024** of `test_malicious_simulation` is the third delay. All four honest servers consent, and server 0 is empty. Malicious server 1 claims to have data and no consent,
+**Seed 733024** of `test_malicious_simulation` was the third delay, until [rounds got new fields](../decisions/round-pacing.md#changed-tests). All four honest servers consent, and server 0 is empty. Malicious server 1 claims to have data and no consent,
 wins a *cold start* with the votes of 2, 3 and 4, commits their rejoins and censors that of server 0. The seed and its script (`test_repeated_recovery.py`) are expected failures.
 A second recovery without that server keeps every commit. Three further fixes were rejected by reasoning, and not built:
 
