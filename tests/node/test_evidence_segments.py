@@ -16,10 +16,12 @@ from ruvera.protocol.fragment_table import build_fragment_write, read_fragment
 from ruvera.protocol.fragments import ErasureCode
 from ruvera.runtime import DeleteRange, Table
 from tests.simulation.harness.election import SimulatedElection
-from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.mirrors import SimulatedMirror
 from tests.simulation.harness.observers import list_entries, record_messages
-from tests.support.evidence_store import DELETE_ALL_EVIDENCE, fetch_evidence
+from tests.simulation.harness.operators import Operators
+from tests.support.evidence_store import DELETE_ALL_EVIDENCE, fetch_evidence, has_valid_copy
 
 MAX_CODING_DELAY_S = 10
 
@@ -246,3 +248,25 @@ def test_mirror_copies_the_evidence_after_every_full_copy_is_lost(election):
         for entry in election.ledger.subtotals:
             digests = (entry.subtotal.draft_digest, entry.completion_digest)
             assert all(read_evidence_parts(mirror.host.disk, entry.subtotal.cluster_id, *digests))
+
+
+def test_clusters_and_sets_verify_after_a_recovery_with_fragments_alone():
+    with MaliciousElection(0, 17, [], []) as election:
+        operators = Operators(election)
+        election.wait_until_open()
+        commit_subtotals(election)
+        wait_for_fragments(election)
+        [entry], manifest = election.ledger.subtotals, election.manifest
+        hosts = sorted(election.world.hosts, key=lambda host: not has_valid_copy(host, entry))
+        for host in hosts:
+            election.crash_server(host.index)
+        for host in hosts[: manifest.server_count - manifest.quorum + 1]:
+            host.wipe_disk()
+        assert not any(has_valid_copy(host, entry) for host in hosts)
+        operators.recover_ledger()
+        election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
+        finish_election(election)
+        wait_for_fragments(election, 60)
+        delete_full_copies(election)
+        assert election.list_set_voters()
+        verify_all_evidence(election, 0)
