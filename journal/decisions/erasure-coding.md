@@ -41,9 +41,11 @@ without TLS, sockets, SQLite and the segment's ledger entry. Stored bytes includ
 
 | | Messages | Sent, KB | Stored, KB | CPU, ms | Longest wait for a fragment, s |
 | --- | --- | --- | --- | --- | --- |
-@ROWS@
+| Full copies, three seeds | 12.0 to 12.1 | 73.8 to 74.1 | 77.8 to 79.7 | 2.95, 3.06, 3.57 | |
+| Fragments, the same seeds | 0.6 to 0.8 | 6.1 to 6.2 | 8.2 to 8.8 | 1.04, 0.81, 0.96 | 4.8 to 5.2 |
+| A later commit, in which the repair's timer skips a complete list of live servers; first seed | 0.8 | 6.2 | 6.9 | 0.71 | 4.8 |
 
-Of the 6 KB that are sent, one copy goes to the encoder, four to the checkers, and two are fragments.
+The last row also has unrelated changes; we did not trace its smaller storage. Of the 6 KB that are sent, one copy goes to the encoder, four to the checkers, and two are fragments.
 
 | One segment of 59 clusters, three runs | Threshold | Encoding with proofs, ms | Decoding, ms | Fragments over evidence |
 | --- | --- | --- | --- | --- |
