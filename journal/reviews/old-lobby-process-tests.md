@@ -56,9 +56,9 @@ and the close waited for an abandonment, as [documented](../../docs/standing-clu
 
 ## First runs of the independent check with trustees
 
-Each scenario ran once, on six shared cores. 22 of the 31 passed, with no timely voter uncounted, among them `run_forging_follower`, which had left one in the old lobby.
+Each scenario ran once, on six shared cores. 22 of the 32 passed, with no timely voter uncounted, among them `run_forging_follower`, which had left one in the old lobby.
 
 `leave_majority_without_quorum` counted everyone, but had no receipt from 36 to 60 s, although the quorum was back at 44 s. Devices then took 2 s to answer a frame, so the harness
 was short of CPU. A second run with spare cores passed. That does not exclude a slow recovery of the servers from a backlog. An earlier batch on saturated cores left 163 to 342 of about 700 voters uncounted in each of three scenarios, and was stopped.
 
-Not finished or not run: `recover_bare_majority_after_close`, `recover_old_disks_after_result`, both `restore_all_*`, `report_rollback_in_grace`, `return_to_stopped_mirror`, `flood_reports_and_uploads` and `run_four_malicious_servers`.
+Not finished or not run: `recover_bare_majority_after_close`, `recover_old_disks_after_result`, both `restore_all_*`, `report_rollback_in_grace`, `return_to_stopped_mirror`, `flood_reports_and_uploads`, `restart_with_two_slow_clocks` and `run_four_malicious_servers`.
