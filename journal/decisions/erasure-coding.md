@@ -82,6 +82,7 @@ These keep their faults:
 | `test_evidence_survives_every_loss_of_disks_that_the_ledger_survives`, `test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down` | They wait the stated 10 s instead of 1 s. Then they wipe `n - Q` disks with every full copy, and verify the evidence. The second one counted copies. |
 | `test_readiness_waits_for_the_only_source_that_has_just_stopped` | It wipes the evidence of every other server, and not only of the holders, so that the source is still the only one. |
 | `test_election_from_cast_to_verified_record`, `test_record_marks_no_evidence_as_lost_while_its_holders_time_out` | The fragments are unreadable too. With them the record verifies, as `test_record_verifies_without_any_full_copy` shows. |
+| `test_backup_whose_search_fails_in_a_partition_is_made_later`, `test_readiness_waits_while_live_holders_do_not_answer` | Their filter drops the messages of fragments too, which would otherwise supply the copy. |
 | `test_every_message_and_entry_type_is_forged` | It required that no entry of a type with several signatures is in the ledger, and failed on honest ones. Each must now be admissible. |
 
 Two tests no longer switch the further copies off. None was deleted.

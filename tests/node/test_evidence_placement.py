@@ -16,6 +16,7 @@ from ruvera.node.evidence.messages import (
 )
 from ruvera.node.evidence.repair import RESCAN_DELAY_S
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.evidence.segment_messages import FragmentRequest
 from ruvera.node.lobby import placement
 from ruvera.node.probes import RegionReply
 from tests.simulation.harness.election import SimulatedElection
@@ -118,7 +119,11 @@ def wait_for_backups(election):
 def test_backup_whose_search_fails_in_a_partition_is_made_later(election, caplog):
     election.world.run_for(repair.RESCAN_DELAY_S + 5)  # The scans after the start are over.
     filters = election.world.message_filters
-    filters.append(lambda _sender, _receiver, message: not isinstance(message, EvidenceRequest))
+    filters.append(
+        lambda _sender, _receiver, message: (
+            not isinstance(message, EvidenceRequest | FragmentRequest)
+        )
+    )
     commit_subtotal(election)
     election.wait_until(lambda: "no server sent" in caplog.text, 20, "failed search")
     filters.pop()

@@ -10,6 +10,7 @@ from ruvera.node.evidence import store
 from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import Search
 from ruvera.node.evidence.messages import EvidenceResponse, EvidenceStored, StoreEvidence
+from ruvera.node.evidence.segment_messages import FragmentResponse
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.sizes import compute_max_roster_bytes
@@ -235,7 +236,11 @@ def test_evidence_that_is_lost_everywhere_is_reported_and_does_not_block_readine
 def test_readiness_waits_while_live_holders_do_not_answer(election):
     entry = commit_subtotal(election)
     filters = election.world.message_filters
-    filters.append(lambda _sender, _receiver, message: not isinstance(message, EvidenceResponse))
+    filters.append(
+        lambda _sender, _receiver, message: (
+            not isinstance(message, EvidenceResponse | FragmentResponse)
+        )
+    )
     repair = restart_without_evidence(election, entry.holders[0])
     assert not repair.is_restored
     filters.pop()
