@@ -5,7 +5,7 @@ seats all its voters together, once ROSTER_SIZE wait and none has arrived for ID
 """
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE
-from ruvera.node.gateway import cast_deposits
+from ruvera.node.gateway import cast_deposit
 from ruvera.node.lobby import exclusive_requests, lobby, placement
 from ruvera.node.lobby.traffic import ROSTER_SIZE
 from ruvera.simulator import server_main
@@ -29,7 +29,7 @@ def install_lobby_rules():
     lobby.Lobby._seat_voters = seat_voters_if_idle
     lobby.MIN_ROSTER_SIZE = ROSTER_SIZE
     placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = MAX_CLUSTER_SIZE
-    cast_deposits.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
+    cast_deposit.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
     exclusive_requests.TURNOVER_AGE_S = exclusive_requests.CLOSING_TURNOVER_AGE_S = DAY_S
     exclusive_requests.SLOW_DEVICE_EXTRA_COUNT = 0
 

@@ -1,30 +1,46 @@
-"""The transition table of a gateway's session, and the deadlines that replace polling."""
+"""The transition tables of a gateway's sessions and casts, and the sessions' deadlines."""
 
 import pytest
 
 from ruvera.errors import InvariantError
+from ruvera.node.gateway.cast_state import (
+    CAST_TRANSITIONS,
+    DEPOSIT_TRANSITIONS,
+    CastState,
+    DepositState,
+    verify_transition,
+)
 from ruvera.node.gateway.session import Session
-from ruvera.node.gateway.session_state import TRANSITIONS, State, verify_transition
+from ruvera.node.gateway.session_state import TRANSITIONS, State
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.gateways import RawDevice, create_open
 
 
-def test_every_state_is_reachable_and_can_close():
-    reached = {State.CONNECTED, State.CLOSED}
-    for _ in State:
-        reached = reached.union(*(TRANSITIONS[state] for state in reached))
-    assert reached == set(State)
-    for state in set(State) - {State.CLOSED}:
-        verify_transition(state, State.CLOSED)
+@pytest.mark.parametrize("transitions", [TRANSITIONS, CAST_TRANSITIONS, DEPOSIT_TRANSITIONS])
+def test_every_state_is_reachable_and_can_end(transitions):
+    first_state, *middle_states, last_state = states = list(type(next(iter(transitions))))
+    reached = {first_state}
+    for _ in states:
+        reached = reached.union(*(transitions[state] for state in reached))
+    assert reached == set(states)
+    assert not transitions[last_state]
+    for state in middle_states:
+        verify_transition(transitions, state, last_state)
 
 
 @pytest.mark.parametrize(
-    ("state", "next_state"),
-    [(State.CLOSED, State.LOBBY), (State.CLUSTER, State.QUEUED), (State.EXCLUDED, State.IDLE)],
+    ("transitions", "state", "next_state"),
+    [
+        (TRANSITIONS, State.CLOSED, State.CASTING),
+        (TRANSITIONS, State.EXCLUDED, State.IDLE),
+        (CAST_TRANSITIONS, CastState.CLUSTER, CastState.QUEUED),
+        (CAST_TRANSITIONS, CastState.DEPOSITED, CastState.LOBBY),
+        (DEPOSIT_TRANSITIONS, DepositState.NONE, DepositState.RECEIVED),
+    ],
 )
-def test_transition_outside_the_table_raises(state, next_state):
+def test_transition_outside_the_table_raises(transitions, state, next_state):
     with pytest.raises(InvariantError, match=f"from {state.name} to {next_state.name}"):
-        verify_transition(state, next_state)
+        verify_transition(transitions, state, next_state)
 
 
 def test_open_page_is_visited_only_for_its_heartbeats(monkeypatch):

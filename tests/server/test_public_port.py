@@ -18,7 +18,6 @@ from aiohttp import WSCloseCode, WSMsgType, WSServerHandshakeError
 from ruvera.client.api import ApiClient
 from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.node.gateway.session_state import State
 from ruvera.protocol.sizes import compute_max_device_frame_bytes
 from ruvera.protocol.upgrade import (
     FRAME_PARAMETER,
@@ -49,7 +48,7 @@ UPGRADE_REQUEST = (
 
 
 class RecordingSession:
-    state = State.CONNECTED
+    is_seated = False
 
     def __init__(self, connection):
         self.connection, self.frames, self.is_disconnected = connection, [], False
@@ -198,7 +197,7 @@ async def test_connections_with_large_buffers_evict_each_other(small_pools, depl
 
 async def test_large_buffers_evict_no_seated_device(small_pools, deployment, sessions):
     streams = [await open_raw_websocket(deployment) for _ in range(4)]
-    sessions[0].state = State.CLUSTER
+    sessions[0].is_seated = True
     for session, (_, writer) in zip(sessions, streams, strict=True):
         writer.write(encode_frame(WSMsgType.BINARY, bytes(40_000)))
         await wait_until(lambda session=session: session.frames)

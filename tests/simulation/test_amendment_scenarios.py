@@ -18,7 +18,7 @@ def test_either_the_amendment_or_the_ballot_under_the_old_code_takes_effect(
 ):
     if gateway_keeps_cast:
         # No entry is an instance of this class, so gateways ignore every amendment's commit.
-        monkeypatch.setattr("ruvera.node.gateway.gateway.Amended", type("Unused", (), {}))
+        monkeypatch.setattr("ruvera.node.gateway.ledger_events.Amended", type("Unused", (), {}))
     public_key = NEW_PUBLIC_KEY if kind is AmendmentKind.REISSUE else b""
     outcomes = set()
     with SimulatedElection(seed=1, server_count=5) as election:

@@ -77,7 +77,7 @@ def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(electi
     set_event_loop_lag(election, 0.05)
     devices = election.add_devices(40, rtt_ms=600.0)
     election.wait_for_devices(devices)
-    assert sum(node.gateway.deposits.request_count for node in election.list_honest_nodes()) >= 52
+    assert sum(node.gateway.deposit_request_count for node in election.list_honest_nodes()) >= 52
     set_event_loop_lag(election, 0.0)
     election.world.run_for(5)
     assert all(election.get_state().get_receipt_index(item.row.voter_index) for item in devices)

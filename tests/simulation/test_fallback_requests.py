@@ -2,6 +2,7 @@
 
 import pytest
 
+from ruvera.node.gateway.cast_deposit import CastDeposit
 from tests.simulation.harness import election as election_module
 from tests.simulation.harness.standing_election import StandingElection
 
@@ -26,10 +27,17 @@ def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypat
         election.wait_until_open()
         election.schedule_close(600)
         host = next(host for host in election.world.hosts if host.region == 1)
-        host.program.gateway.deposits._may_be_exclusive = lambda _cast: False
+        may_be_exclusive = CastDeposit._may_be_exclusive
+        monkeypatch.setattr(
+            CastDeposit,
+            "_may_be_exclusive",
+            lambda deposit: (
+                deposit._context is not host.program.context and may_be_exclusive(deposit)
+            ),
+        )
         for index in range(VOTER_COUNT):
             election.wait_for_devices(election.add_leaving_devices(1, region=1 + index % 2))
-        assert host.program.gateway.deposits.request_count > VOTER_COUNT - 10
+        assert host.program.gateway.deposit_request_count > VOTER_COUNT - 10
         assert all(device.deposit_s for device in election.devices)
         election.schedule_close()
         election.wait_until(lambda: election.get_state().closed_index, 120, "close")

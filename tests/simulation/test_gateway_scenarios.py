@@ -10,7 +10,7 @@ from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import cast_scheduler
-from ruvera.node.gateway.cast_deposits import CastDeposits
+from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
@@ -219,8 +219,8 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         admission_times_s.setdefault(cast.voter_index, election.world.now_s)
         add_cast(deposits, cast)
 
-    add_cast = CastDeposits.add_cast
-    monkeypatch.setattr(CastDeposits, "add_cast", record_admission)
+    add_cast = CastDeposit.add_cast
+    monkeypatch.setattr(CastDeposit, "add_cast", record_admission)
     for region, count in enumerate((160, 120, 80, 40)):
         election.add_devices(count, spread_s=32, region=region)
     election.schedule_close(delay_s=32)

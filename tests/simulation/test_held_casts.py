@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind
-from ruvera.node.gateway.admitted_casts import AdmittedCasts
+from ruvera.node.gateway.cast import Cast
 from ruvera.protocol.frames import Counted, RetryAfter, Waiting
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
@@ -12,15 +12,15 @@ from tests.simulation.harness.scenarios import NEW_PUBLIC_KEY, submit_amendment
 
 
 def test_restarted_gateway_sends_no_counted_voter_to_the_lobby(monkeypatch):
-    def record_cast(admitted, cast):
+    def record_cast(cast):
         admitted_voters.append(cast.voter_index)
-        add_cast(admitted, cast)
+        return admit_cast(cast)
 
-    add_cast, admitted_voters = AdmittedCasts.add_cast, []
+    admit_cast, admitted_voters = Cast.admit, []
     with SimulatedElection(0, 3) as election:
         election.wait_until_open()
         wait_for_receipts(election, election.add_devices(60, rtt_ms=70))
-        monkeypatch.setattr(AdmittedCasts, "add_cast", record_cast)
+        monkeypatch.setattr(Cast, "admit", record_cast)
         first_host, *other_hosts = election.world.hosts
         for host in election.world.hosts:
             election.crash_server(host.index)

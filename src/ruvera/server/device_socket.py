@@ -24,7 +24,6 @@ from ruvera.api.responses import ErrorResponse
 from ruvera.errors import VerificationError
 from ruvera.net.websocket import WebSocketProtocol
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.node.gateway.session_state import State
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
@@ -134,7 +133,7 @@ class DeviceConnection(WSListener):
     @property
     def is_seated(self) -> bool:
         """Whether the device is in a cluster."""
-        return self._session.state is State.CLUSTER
+        return self._session.is_seated
 
     def send(self, frame: bytes) -> None:
         """Send `frame`, or drop a device that has stopped reading."""

@@ -73,21 +73,21 @@ class ServerCollector(Collector):
     def _read_deposit_gauges(self) -> Iterator[tuple[str, str, float]]:
         node, deposits = self.node, self.node.context.state.deposits
         late_count = len(node.deposits.monitor.list_late_trustees())
-        queued_count = node.gateway.deposits.queued_count
+        deferred_count = node.gateway.deferred_deposit_count
         yield "waiting_deposits", "Pending, or in an open set.", deposits.waiting_count
         yield "exclusive_deposits", "Pending and exclusive.", deposits.pending.exclusive_count
         yield "deposit_reserve", "Exclusive deposits that a set must leave.", deposits.reserve_size
         yield "open_sets", "Sets without a subtotal.", len(deposits.open_sets)
         yield "set_ballots", "Stored ballots that a set counted.", deposits.counted_count
         yield "late_trustees", "Trustees that leave their work undone.", late_count
-        yield "queued_deposit_requests", "Delayed by the rate limit or overload.", queued_count
+        yield "deferred_deposits", "Fallbacks that wait for spare capacity.", deferred_count
         yield "unrecorded_deposits", "On their way to the ledger.", len(node.deposits.recorder)
 
     def _read_counters(self) -> Iterator[tuple[str, str, float]]:
         yield "storage_commits", "Group commits.", self.storage.commit_count
         yield "peer_frames_dropped", "Frames over a send limit.", self.transport.dropped_frame_count
         yield "sessions_evicted", "Devices dropped at capacity.", self.node.gateway.evicted_count
-        yield "deposit_requests", "Requests to devices.", self.node.gateway.deposits.request_count
+        yield "deposit_requests", "Requests to devices.", self.node.gateway.deposit_request_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
 
 

@@ -5,8 +5,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.cast_scheduler import CastScheduler
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
 from ruvera.serialization import encode
@@ -57,14 +57,14 @@ def limit_capacity(
     def limit_gateway(gateway: Gateway) -> None:
         next_admission_s = 0.0 if voters_per_s else float("inf")
 
-        def add_cast(cast: Cast) -> None:
+        def admit_cast(cast: Cast) -> None:
             nonlocal next_admission_s
             if voters_per_s:
                 interval_s = len(world.hosts) / voters_per_s
                 next_admission_s = max(next_admission_s, world.now_s - interval_s) + interval_s
-            AdmittedCasts.add_cast(gateway._admitted, cast)
+            CastScheduler._admit_cast(gateway._scheduler, cast)
 
-        monkeypatch.setattr(gateway._admitted, "add_cast", add_cast)
+        monkeypatch.setattr(gateway._scheduler, "_admit_cast", admit_cast)
         monkeypatch.setattr(
             gateway.load.limit, "admits_voter", lambda _: world.now_s >= next_admission_s
         )

@@ -13,8 +13,8 @@ from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
-from ruvera.node.gateway.cast_deposits import CastDeposits
-from ruvera.node.gateway.gateway import Gateway
+from ruvera.node.gateway.cast_deposit import CastDeposit
+from ruvera.node.gateway.ledger_events import LedgerEvents
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
 from ruvera.protocol.member import Member
@@ -43,17 +43,17 @@ def commit_with_minority() -> Patch:
 
 def issue_receipt_for_rejected_entry() -> Patch:
     def handle_entry(
-        original: Callable, gateway: Gateway, index: int, entry: Entry, verdict: Verdict
+        original: Callable, events: LedgerEvents, index: int, entry: Entry, verdict: Verdict
     ) -> None:
-        original(gateway, index, entry, verdict)
-        context = gateway._context
+        original(events, index, entry, verdict)
+        context = events._context
         for voter in entry.subtotal.voter_indexes if isinstance(entry, SubtotalCommitted) else ():
-            for cast in list(gateway._sessions.casts_by_voter.get(voter, ())):
+            for cast in list(events._casts.by_voter.get(voter, ())):
                 proven = context.replica.prove_entry(index)
                 receipt = Receipt(RECEIPT_VERSION, context.manifest.digest, voter, proven)
                 cast.session.finish(frames.Counted(receipt))
 
-    return _wrap_function(Gateway, "_handle_entry", handle_entry)
+    return _wrap_function(LedgerEvents, "_handle_subtotal", handle_entry)
 
 
 @contextmanager
@@ -98,8 +98,8 @@ def omit_freshness_rule() -> Iterator[None]:
 
     with (
         _wrap_function(Device, "_start_attempt", start_attempt),
-        patch.object(CastDeposits, "_is_exclusive_due", lambda *_: True),
-        patch("ruvera.node.gateway.cast_deposits.REQUEST_DELAY_S", 10),
+        patch.object(CastDeposit, "_is_exclusive_due", lambda *_: True),
+        patch("ruvera.node.gateway.cast_deposit.REQUEST_DELAY_S", 10),
     ):
         yield
 

@@ -14,7 +14,7 @@ from ruvera.election.credentials import generate_credential
 from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.evidence.messages import EvidenceStored
-from ruvera.node.gateway.cast_deposits import CastDeposits
+from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.messages import StartCluster, SubmitTickets
 from ruvera.protocol import frames
@@ -313,7 +313,7 @@ def expose_next_cluster(election, start_devices):
 
 def seat_exposed_voters(monkeypatch):
     """Let gateways, lobbies and coordinators seat the voters whom the ledger has as exposed."""
-    monkeypatch.setattr(CastDeposits, "may_take_seat", lambda *_: True)
+    monkeypatch.setattr(CastDeposit, "may_take_seat", lambda *_: True)
     monkeypatch.setattr(Lobby, "_list_unavailable_voters", lambda *_: [])
     monkeypatch.setattr(
         "ruvera.node.coordinator.coordinator.compute_confirmation_quorum", lambda _: 0

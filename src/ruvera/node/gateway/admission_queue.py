@@ -47,7 +47,7 @@ class AdmissionQueue:
                 self._pop_times_s.clear()
 
     def serve_first(self, now_s: float) -> Cast:
-        """Return the next cast to serve, which leaves the queue when its session changes state."""
+        """Return the next cast to serve, which leaves the queue when its state changes."""
         self._pop_times_s.append(now_s)
         return self._casts[0]
 

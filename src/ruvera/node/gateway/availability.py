@@ -4,7 +4,7 @@ from collections import deque
 from math import inf
 
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
@@ -67,19 +67,19 @@ class Availability:
         """Record a Hello or a roster, after which an isolation must be noticed early."""
         self._watch_until_s = self._context.runtime.get_monotonic_s() + WATCH_DURATION_S
 
-    def should_hold_arrival(self, cast: Cast) -> bool:
+    def should_hold_arrival(self, cast: Arrival) -> bool:
         """Record that `cast` arrived while unavailable, and return whether to queue it."""
         self._arrival_times_s.append(cast.arrived_s)
         is_busy = cast.arrived_s - self._arrival_times_s[0] < MAX_BACKOFF_S
         hold_s = _compute_hold_s(cast, cast.arrived_s)
         return is_busy and min(hold_s, self.get_outage_s()) >= OUTAGE_TOLERANCE_S
 
-    def is_hold_over(self, cast: Cast, now_s: float) -> bool:
+    def is_hold_over(self, cast: Arrival, now_s: float) -> bool:
         """Return whether an unavailable gateway must now send the queued `cast` elsewhere."""
         held_s = now_s - max(cast.arrived_s, self._last_live_s)
         return held_s >= _compute_hold_s(cast, now_s)
 
 
-def _compute_hold_s(cast: Cast, now_s: float) -> float:
+def _compute_hold_s(cast: Arrival, now_s: float) -> float:
     """Return how long to keep `cast`, which spares a total outage most of its handshakes."""
     return min(MAX_HOLD_FRACTION * (now_s - cast.started_s), MAX_RECONNECT_DELAY_S)

@@ -8,15 +8,16 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import admission
+from ruvera.node.gateway.actions import Action
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.cast_driver import CastDriver
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
 from ruvera.node.gateway.queue_balancer import QueueBalancer
 from ruvera.node.gateway.receipts import build_receipt, send_outcome
 from ruvera.node.gateway.session import Session
-from ruvera.node.gateway.session_state import ADMITTED, State
 from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
@@ -46,6 +47,7 @@ class CastScheduler:
         clock: ElectionClock,
         availability: Availability,
         sessions: SessionTable,
+        driver: CastDriver,
         load: LoadControl,
     ) -> None:
         self.evicted_count = 0
@@ -55,8 +57,9 @@ class CastScheduler:
         self._clock = clock
         self._availability = availability
         self._sessions = sessions
-        self._idle, self._queue, self._admitted = sessions.idle, sessions.queue, sessions.admitted
-        self._deposits = sessions.deposits
+        self._casts = casts = sessions.casts
+        self._idle, self._queue, self._admitted = sessions.idle, casts.queue, casts.admitted
+        self._driver = driver
         self._load = load
         self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
         self._is_admission_scheduled = False
@@ -91,42 +94,42 @@ class CastScheduler:
             session.redirect(frames.MAX_BACKOFF_S)
         elif not self._availability.is_available():
             self._hold_or_redirect(cast)
-        elif (
-            self._has_seat(cast)
-            or self._deposits.should_wait_for_set(cast)
-            or not self.is_overloaded
-        ):
+        elif cast.has_seat() or cast.deposit.should_wait_for_set() or not self.is_overloaded:
             self._admit_cast(cast)
         elif self._load.is_shedding_voters():
             session.redirect()
         else:
             admission.verify_period(self._clock)
-            self._queue_cast(cast, self._queue.estimate_drain_s(cast.arrived_s))
-            self._deposits.add_cast(cast)
+            drain_s = self._queue.estimate_drain_s(cast.arrived_s)
+            self._queue_cast(cast, cast.enqueue(), drain_s)
 
-    def handle_transition(self, previous_state: State) -> None:
-        """Bound the pending sessions, and use the capacity that one in `previous_state` freed."""
+    def enforce_pending_limit(self) -> None:
+        """Evict the oldest pending session if there are over MAX_PENDING_COUNT."""
         if len(self._sessions.pending) > MAX_PENDING_COUNT:
             self._evict_session(next(iter(self._sessions.pending)), 0.0)
-        if previous_state in ADMITTED:
-            self._schedule_admissions()
+
+    def schedule_admissions(self) -> None:
+        """Admit queued casts up to the limit, after the current event."""
+        if self._queue and not self._is_admission_scheduled:
+            self._is_admission_scheduled = True
+            self._runtime.call_later(0.0, self._admit_queued_casts)
 
     def serve_queue(self) -> None:
         """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
         if self._queue and self._availability.is_available():
             self._balancer.query_peer()
-            self._schedule_admissions()
+            self.schedule_admissions()
 
     def enforce_session_limit(self) -> None:
         """Evict the session with the lowest priority if there are over MAX_SESSION_COUNT."""
-        casts = self._sessions.casts
+        casts = self._casts.by_session
         if len(self._idle) + len(casts) <= MAX_SESSION_COUNT:
             return
         # A casting device returns before its turn, and is then queued ahead of later casts.
         drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
         delay_s = min(max(drain_s / 2, frames.MAX_BACKOFF_S), MAX_RETRY_DELAY_S)
-        if self._sessions.deposited:
-            self._evict_session(next(iter(self._sessions.deposited)), MAX_RETRY_DELAY_S)
+        if self._casts.deposited:
+            self._evict_session(next(iter(self._casts.deposited)).session, MAX_RETRY_DELAY_S)
         elif self._idle:
             # Otherwise, a surplus of open pages would keep evicting each other.
             delay_s = MAX_RETRY_DELAY_S if len(self._idle) > len(casts) else delay_s
@@ -144,19 +147,15 @@ class CastScheduler:
     def _may_be_replay(self, cast: Cast) -> bool:
         """Return whether the voter has another cast here, or has already missed a cluster."""
         has_absence = self._context.state.deposits.has_failed_reservation(cast.voter_index)
-        return has_absence or cast.voter_index in self._sessions.casts_by_voter
+        return has_absence or cast.voter_index in self._casts.by_voter
 
     def _count_other_joins(self, cast: Cast) -> int:
         """End any earlier connection of the join, and return the voter's other casts."""
-        casts_by_voter = self._sessions.casts_by_voter
+        casts_by_voter = self._casts.by_voter
         for other in list(casts_by_voter.get(cast.voter_index, ())):
             if other.join_id == cast.join_id:
                 other.session.redirect()
         return len(casts_by_voter.get(cast.voter_index, ()))
-
-    def _has_seat(self, cast: Cast) -> bool:
-        state = self._context.state
-        return bool(cast.hello.cluster_id or state.get_reserving_cluster(cast.voter_index))
 
     def _accepts_voters(self) -> bool:
         return self._availability.is_available() and not self._load.is_shedding_voters()
@@ -167,29 +166,24 @@ class CastScheduler:
         elif not self._availability.should_hold_arrival(cast):
             cast.session.redirect()
             return
-        self._queue_cast(cast, frames.MAX_BACKOFF_S)
+        self._queue_cast(cast, cast.hold(), frames.MAX_BACKOFF_S)
 
-    def _queue_cast(self, cast: Cast, expected_wait_s: float) -> None:
-        self._sessions.add_cast(cast, State.QUEUED)
+    def _queue_cast(self, cast: Cast, actions: list[Action], expected_wait_s: float) -> None:
+        self._driver.perform_actions(cast, actions)
         self._load.update_heartbeat_policy()
         cast.session.announce_wait(expected_wait_s)
 
     def _admit_cast(self, cast: Cast) -> None:
-        has_seat = self._has_seat(cast)
-        if not has_seat and self._deposits.should_wait_for_set(cast):
-            self._sessions.add_cast(cast, State.DEPOSITED)
+        has_seat = cast.has_seat()
+        if not has_seat and cast.deposit.should_wait_for_set():
+            self._driver.perform_actions(cast, cast.wait_for_set())
             return
         if cast.hello.cluster_id is None:
             if not has_seat:
                 admission.verify_period(self._clock)
             admission.verify_new_join(self._context, cast.hello)
         cast.session.restart_heartbeats()
-        self._sessions.add_cast(cast, State.CLUSTER if has_seat else State.LOBBY)
-
-    def _schedule_admissions(self) -> None:
-        if self._queue and not self._is_admission_scheduled:
-            self._is_admission_scheduled = True
-            self._runtime.call_later(0.0, self._admit_queued_casts)
+        self._driver.perform_actions(cast, cast.admit())
 
     def _admit_queued_casts(self) -> None:
         self._is_admission_scheduled = False
@@ -202,13 +196,13 @@ class CastScheduler:
             cast = self._queue.serve_first(now_s)
             with admission.end_on_refusal(self._context, cast.session, cast.voter_index):
                 self._serve_queued_cast(cast, now_s)
-        self._schedule_admissions()
+        self.schedule_admissions()
 
     def _serve_queued_cast(self, cast: Cast, now_s: float) -> None:
         # `handle_cast` has not looked for a receipt if this server was not ready then.
         if receipt := build_receipt(self._context, cast.voter_index):
             send_outcome(self._context, cast.session, frames.Counted(receipt))
-        elif now_s >= cast.last_seat_s and not self._has_seat(cast):
+        elif now_s >= cast.last_seat_s and not cast.has_seat():
             self._evict_session(cast.session, MAX_RETRY_DELAY_S)
         else:
             self._admit_cast(cast)

@@ -1,33 +1,33 @@
-"""The gateway: it dispatches its devices' frames, and the ledger's entries that concern them."""
+"""The gateway: it assembles its parts, dispatches its devices' frames, and runs the timers."""
 
 from collections.abc import Callable
 from itertools import islice
 from math import inf
 
-from ruvera.election import entries
-from ruvera.election.amendments import Amended, AmendmentKind
-from ruvera.election.decision_entries import ElectionCancelled
-from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway import admission, heartbeats
-from ruvera.node.gateway.admission_queue import AdmissionQueue
-from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
-from ruvera.node.gateway.cast_deposits import CastDeposits
+from ruvera.node.gateway.cast_driver import CastDriver
+from ruvera.node.gateway.cast_environment import CastEnvironment
 from ruvera.node.gateway.cast_scheduler import CastScheduler
+from ruvera.node.gateway.cast_state import CastState
+from ruvera.node.gateway.cast_table import CastTable
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
+from ruvera.node.gateway.ledger_events import LedgerEvents
 from ruvera.node.gateway.load_control import LoadControl
-from ruvera.node.gateway.receipts import build_receipts, needs_receipt_barrier, send_outcome
+from ruvera.node.gateway.peer_events import PeerEvents
+from ruvera.node.gateway.receipts import needs_receipt_barrier
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol import frames
@@ -63,17 +63,26 @@ class Gateway:
         self._availability = Availability(context)
         self._outbox = DissolveOutbox(context)
         self._idle = IdleSessions(context, clock, recorder)
-        self._queue = AdmissionQueue()
-        self.deposits = CastDeposits(
-            context, recorder, clock, placement.traffic, self._is_congested, self._advance_cast
+        self._casts = casts = CastTable()
+        self._queue, availability = casts.queue, self._availability
+        self._sessions = SessionTable(self._idle, casts)
+        self._server_view: object = None
+        self._environment = environment = CastEnvironment(
+            context,
+            placement,
+            clock,
+            LiveClock(context),
+            availability,
+            recorder,
+            casts.unproven_exclusive,
         )
-        self._admitted = AdmittedCasts(
-            context, placement, evidence, rosters, self._availability, self.deposits
+        self._driver = driver = CastDriver(
+            environment, casts, evidence, self._is_congested, self._schedule_admissions
         )
-        self._sessions = SessionTable(self._idle, self._queue, self._admitted, self.deposits)
-        self.load = LoadControl(context, placement, clock, self._availability, self._admitted)
+        self._peer_events = PeerEvents(context, rosters, availability, casts, driver)
+        self.load = LoadControl(context, placement, clock, availability, casts.admitted)
         self._scheduler = CastScheduler(
-            context, placement, clock, self._availability, self._sessions, self.load
+            context, placement, clock, availability, self._sessions, driver, self.load
         )
         # Neither timer visits the sessions, which have their own deadlines.
         self._health_timer = ConditionalTimer(
@@ -85,9 +94,7 @@ class Gateway:
             self._sample_load,
             lambda: bool(self._sessions) or self.load.limit.is_reduced,
         )
-        context.machine.subscribe(self._handle_opening, entries.ClusterOpened)
-        context.machine.subscribe(self._handle_subtotal, entries.SubtotalCommitted)
-        context.machine.subscribe_unbatched(self._handle_entry)
+        self._ledger_events = LedgerEvents(context, self._idle, casts, driver)
 
     @property
     def heartbeat_policy(self) -> heartbeats.HeartbeatPolicy:
@@ -113,6 +120,16 @@ class Gateway:
     def queued_count(self) -> int:
         """The number of casts that wait for admission."""
         return len(self._queue)
+
+    @property
+    def deposit_request_count(self) -> int:
+        """The number of deposits that this gateway has requested."""
+        return self._driver.deposit_request_count
+
+    @property
+    def deferred_deposit_count(self) -> int:
+        """The number of fallback deposits that wait for spare capacity."""
+        return len(self._driver.backlog)
 
     @property
     def is_overloaded(self) -> bool:
@@ -148,9 +165,11 @@ class Gateway:
         return session
 
     def handle_transition(self, session: Session, previous_state: State) -> None:
-        """Update the indexes after `session` has left `previous_state`, and use freed capacity."""
+        """Update the indexes after `session` has left `previous_state`, and end its cast."""
         self._sessions.handle_transition(session, previous_state)
-        self._scheduler.handle_transition(previous_state)
+        if previous_state is State.CASTING:
+            self._driver.end_cast(self._casts.by_session[session])
+        self._scheduler.enforce_pending_limit()
 
     def handle_frame(self, session: Session, frame: frames.DeviceFrame, data: bytes) -> None:
         """Process a frame that the state of `session` permits."""
@@ -158,28 +177,27 @@ class Gateway:
             self._handle_open(session, frame)
         elif isinstance(frame, frames.Hello):
             self._handle_hello(session, frame)
-        elif cast := self._sessions.casts.get(session):
+        elif cast := self._casts.by_session.get(session):
             if isinstance(frame, frames.Present):
-                self._admitted.advance_casts([cast])
+                self._driver.advance_cast(cast)
             elif isinstance(frame, frames.Deposit):
-                self.deposits.handle_deposit(cast, frame)
+                self._driver.perform_actions(cast, cast.handle_deposit(frame))
             elif isinstance(frame, frames.Dissolve) and self._scheduler.should_dissolve(cast):
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
-                if isinstance(frame, frames.Deal):
-                    cast.dealt_cluster_id = frame.cluster_id
-                self._admitted.forward_reply(cast, frame, data)
+                self._driver.perform_actions(cast, cast.handle_reply(frame, data))
 
     def _is_congested(self) -> bool:
         return self.is_overloaded or self.load.is_event_loop_busy or self._recorder.is_delayed
 
-    def _advance_cast(self, cast: Cast) -> None:
-        self._admitted.advance_casts([cast])
+    def _schedule_admissions(self) -> None:
+        self._scheduler.schedule_admissions()
 
     def _handle_deadline(self, session: Session) -> None:
         session.handle_deadline()
-        if session.state is State.LOBBY and session.request_s < inf:
-            self._admitted.advance_casts([self._sessions.casts[session]])
+        cast = self._casts.by_session.get(session)
+        if cast and cast.state is CastState.LOBBY and session.request_s < inf:
+            self._driver.advance_cast(cast)
 
     def _call_after_barrier(
         self,
@@ -242,53 +260,8 @@ class Gateway:
                     session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
                 )
                 return
-            self._scheduler.handle_cast(
-                Cast(session, hello, join_id, self._runtime.get_monotonic_s())
-            )
+            self._scheduler.handle_cast(Cast(self._environment, session, hello, join_id))
         self._scheduler.enforce_session_limit()
-
-    def _handle_opening(self, _index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
-        casts_by_voter = self._sessions.casts_by_voter
-        if casts_by_voter and isinstance(entry, entries.ClusterOpened) and verdict.is_accepted:
-            for voter in sorted(casts_by_voter.keys() & entry.voter_indexes):
-                self._admitted.advance_casts(casts_by_voter[voter])
-
-    def _handle_subtotal(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
-        casts_by_voter = self._sessions.casts_by_voter
-        if casts_by_voter and isinstance(entry, entries.SubtotalCommitted) and verdict.is_accepted:
-            if voters := casts_by_voter.keys() & entry.subtotal.voter_indexes:
-                for receipt in build_receipts(self._context, index, sorted(voters)):
-                    self._send_receipt(receipt, entry.subtotal.cluster_id)
-            self._admitted.advance_cluster(entry.subtotal.cluster_id)
-
-    def _handle_entry(self, _index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
-        casts_by_voter = self._sessions.casts_by_voter
-        if isinstance(entry, ElectionCancelled) and verdict.is_accepted:
-            for session in [*self._sessions.casts, *self._idle.open_frames]:
-                session.finish(admission.build_refusal(self._context, RefusalReason.CANCELLED, 0))
-        if not casts_by_voter or not verdict.is_accepted:
-            return
-        match entry:
-            case entries.ClusterReassigned() | entries.ClusterAborted():
-                self._admitted.advance_cluster(entry.cluster_id)
-            case entries.GraceEnded() | entries.ElectionClosed() | entries.Recovered():
-                self._admitted.advance_casts(self._admitted)
-            case Amended():
-                is_postal = entry.kind is AmendmentKind.POSTAL
-                reason = RefusalReason.POSTAL if is_postal else RefusalReason.WRONG_CODE
-                for voter in sorted(casts_by_voter.keys() & entry.list_voters()):
-                    for cast in list(casts_by_voter[voter]):
-                        send_outcome(self._context, cast.session, frames.Refused(reason))
-        self.deposits.handle_entry(entry)
-
-    def _send_receipt(self, receipt: Receipt, cluster_id: bytes) -> None:
-        """A leader may have withheld this commit until after a recovery."""
-        now_s, frame = self._runtime.get_monotonic_s(), frames.Counted(receipt)
-        for cast in list(self._sessions.casts_by_voter.get(receipt.voter_index, ())):
-            if cast.has_new_deal(cluster_id, now_s):
-                cast.session.finish(frame)
-            else:
-                send_outcome(self._context, cast.session, frame)
 
     def _check_health(self) -> None:
         if self._idle and self._context.replica.is_on_live_branch:
@@ -298,7 +271,16 @@ class Gateway:
         elif self._idle and self.load.is_shedding_voters():
             for session in list(islice(self._idle.open_frames, MAX_REFERRALS_PER_TICK)):
                 session.redirect(server_index=self._placement.select_gateway())
-        self._admitted.check_servers()
+        self._check_servers()
+
+    def _check_servers(self) -> None:
+        """Advance the admitted casts if the servers or the root have changed."""
+        self._environment.live_clock.get_time_s()
+        context, root = self._context, self._placement.get_root_lobby()
+        view = (context.replica.live_servers, context.liveness.unreachable_servers, root)
+        if view != self._server_view:
+            self._server_view = view
+            self._driver.advance_casts(self._casts.admitted.values())
 
     def _record_ledger_state(self) -> None:
         """Date an outage that begins while this gateway has no session."""
@@ -311,7 +293,7 @@ class Gateway:
 
     def _redirect_sessions(self, now_s: float) -> None:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]
-        for cast in [*self._admitted, *due_casts]:
+        for cast in [*self._casts.admitted.values(), *due_casts, *self._casts.deposited]:
             cast.session.redirect()
-        for session in [*self._sessions.deposited, *self._idle.open_frames]:
+        for session in list(self._idle.open_frames):
             session.redirect()

@@ -7,7 +7,6 @@ gateway costs it. See journal/decisions/gateway-failover.md.
 from math import inf
 from typing import NamedTuple
 
-from ruvera.node.gateway.session_state import State
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Waiting, WaitReason
 
@@ -41,11 +40,9 @@ def compute_next_frame_ms(interval_s: float) -> int:
     return round(1000 * (interval_s + lateness_s))
 
 
-def compute_interval_s(policy: HeartbeatPolicy, state: State, waited_s: float) -> float:
+def compute_interval_s(policy: HeartbeatPolicy, reason: WaitReason, waited_s: float) -> float:
     """Return the time to the next heartbeat, by which a failover may lengthen the wait."""
-    if state is State.IDLE:
-        return IDLE_INTERVAL_S
-    if state is State.QUEUED:
+    if reason is WaitReason.QUEUED:
         # A queued device keeps its position in a failover, so it need not notice one early.
         return max(min(waited_s, IDLE_INTERVAL_S), policy.base_interval_s, DEFAULT_INTERVAL_S)
     max_interval_s = min(max(policy.max_interval_s, DEFAULT_INTERVAL_S), MAX_INTERVAL_S)
@@ -53,19 +50,10 @@ def compute_interval_s(policy: HeartbeatPolicy, state: State, waited_s: float) -
 
 
 def build_heartbeat(
-    policy: HeartbeatPolicy, state: State, interval_s: float, is_reply_required: bool
+    policy: HeartbeatPolicy, reason: WaitReason, interval_s: float, is_reply_required: bool
 ) -> Waiting:
-    """Return the heartbeat of a session in `state`, whose next one is due in `interval_s`."""
-    match state:
-        case State.IDLE | State.WELCOME_BARRIER:
-            reason = WaitReason.IDLE
-        case State.QUEUED:
-            reason = WaitReason.QUEUED if policy.is_available else WaitReason.OUTAGE
-        case State.CLUSTER | State.EXCLUDING:
-            reason = WaitReason.CLUSTER
-        case State.DEPOSITED:
-            reason = WaitReason.SET
-        case _:
-            reason = WaitReason.LOBBY
+    """Return the heartbeat for `reason`, which announces the next one in `interval_s`."""
+    if reason is WaitReason.QUEUED and not policy.is_available:
+        reason = WaitReason.OUTAGE
     default_ms = compute_next_frame_ms(policy.base_interval_s)
     return Waiting(compute_next_frame_ms(interval_s), is_reply_required, reason, default_ms)

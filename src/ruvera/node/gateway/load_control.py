@@ -1,9 +1,11 @@
 """Adapts a gateway's concurrency limit and heartbeat interval to the lag of the servers."""
 
+from collections.abc import Mapping
+
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import heartbeats
-from ruvera.node.gateway.admitted_casts import AdmittedCasts
 from ruvera.node.gateway.availability import Availability
+from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
@@ -29,7 +31,7 @@ class LoadControl:
         placement: Placement,
         clock: ElectionClock,
         availability: Availability,
-        admitted: AdmittedCasts,
+        admitted: Mapping[bytes, Cast],
     ) -> None:
         self.event_loop_lag_s = 0.0
         self.heartbeat_policy = heartbeats.HeartbeatPolicy()
@@ -72,10 +74,17 @@ class LoadControl:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
             is_exempt = voter_count <= MIN_SURGE_VOTER_COUNT and self._placement.is_surging()
             is_lagging = not is_exempt and (
-                self._context.replica.is_lagging or self._admitted.has_lagging_coordinators()
+                self._context.replica.is_lagging or self._has_lagging_coordinators()
             )
             is_congested = self._context.replica.is_leader_congested or lag_s > CONGESTED_LAG_S
             self.limit.record_sample(voter_count, is_lagging or is_congested, self._get_min_limit())
+
+    def _has_lagging_coordinators(self) -> bool:
+        """Return whether most of the seated casts depend on a server that lags."""
+        lagging_servers = self._context.replica.lagging_servers
+        casts = self._admitted.values() if lagging_servers else ()
+        coordinators = [relay.coordinator for cast in casts if (relay := cast.relay)]
+        return 2 * sum(server in lagging_servers for server in coordinators) > len(coordinators)
 
     def _get_min_limit(self) -> int:
         if self._placement.is_surging():

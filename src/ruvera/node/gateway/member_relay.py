@@ -1,10 +1,10 @@
-"""Connects one join on a gateway to whichever server coordinates its cluster."""
+"""The part of a Cast that connects it to whichever server coordinates its cluster."""
 
 from ruvera.crypto.signing import SIGNATURE_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
-from ruvera.node.coordinator.supervisor import request_adoption
-from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.actions import Action, ProbeServer, RequestAdoption, SendMessage
+from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.frames import (
@@ -28,7 +28,9 @@ ORPHAN_ADOPTION_TIMEOUT_S = PEER_TIMEOUT_S / 2
 class MemberRelay:
     """Forwards frames, follows takeovers, and repairs lost messages by attaching again."""
 
-    def __init__(self, context: NodeContext, clock: LiveClock, cast: Cast) -> None:
+    def __init__(
+        self, context: NodeContext, clock: LiveClock, cast: Arrival, actions: list[Action]
+    ) -> None:
         self.voter_index = cast.voter_index
         self.join_id = cast.join_id
         self.cluster_id = cast.hello.cluster_id
@@ -37,6 +39,7 @@ class MemberRelay:
         self._gateway_signature = cast.hello.gateway_signature[:SIGNATURE_SIZE]
         self._context = context
         self._clock = clock
+        self._actions = actions
         self.coordinator: int | None = None
         # One for each server, which could otherwise occupy the device.
         self._declined_clusters: dict[int, bytes] = {}
@@ -94,13 +97,14 @@ class MemberRelay:
         """Pass the device's `frame` to the server that has sent the second roster `cluster_id`."""
         for server, declined_id in self._declined_clusters.items():
             if declined_id == cluster_id:
-                self._context.runtime.send(server, ForwardReply(self.voter_index, frame))
+                self._actions.append(SendMessage(server, ForwardReply(self.voter_index, frame)))
 
     def forward_reply(self, frame: bytes) -> None:
         """Pass the device's `frame` to the coordinator."""
         self._last_reply = frame
         if self.coordinator is not None:
-            self._context.runtime.send(self.coordinator, ForwardReply(self.voter_index, frame))
+            message = ForwardReply(self.voter_index, frame)
+            self._actions.append(SendMessage(self.coordinator, message))
 
     def follow_cluster(self, cluster_id: bytes, now_s: float) -> float:
         """Keep this member attached to the coordinator of `cluster_id`, which has not ended.
@@ -127,10 +131,10 @@ class MemberRelay:
                 self._header,
                 self._gateway_signature,
             )
-            context.runtime.send(self.coordinator, message)
+            self._actions.append(SendMessage(self.coordinator, message))
             if self._last_request == self._poll and self._last_reply is not None:
                 self.forward_reply(self._last_reply)
-            context.liveness.probe_server(self.coordinator)
+            self._actions.append(ProbeServer(self.coordinator))
         return min(delay_s, self._last_contact_s + ATTACH_INTERVAL_S - now_s)
 
     def is_cut_off(self, now_s: float) -> bool:
@@ -154,5 +158,5 @@ class MemberRelay:
         timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s
-            request_adoption(context, cluster_id, self.voter_index)
+            self._actions.append(RequestAdoption(cluster_id))
         return self._unknown_since_s + timeout_s - now_s

@@ -5,11 +5,13 @@ from typing import Protocol
 
 from ruvera.errors import VerificationError
 from ruvera.node.gateway import heartbeats
+from ruvera.node.gateway.cast_state import verify_transition
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.heartbeats import HeartbeatPolicy
-from ruvera.node.gateway.session_state import BEFORE_HELLO, State, verify_transition
+from ruvera.node.gateway.session_state import BEFORE_HELLO, TRANSITIONS, State
 from ruvera.node.timing import DEVICE_TIMEOUT_S
 from ruvera.protocol import frames
+from ruvera.protocol.frames import WaitReason
 from ruvera.runtime import Runtime
 from ruvera.serialization import encode
 
@@ -49,11 +51,13 @@ class SessionOwner(Protocol):
 class Session:
     """Decodes a device's frames for `owner`, and ends the connection of a silent device.
 
-    `request_s` is the time of the heartbeat that the device has not answered, or infinity.
+    `request_s` is the time of the heartbeat that the device has not answered, or infinity. The
+    owner sets `wait_reason` while the state is CASTING.
     """
 
     def __init__(self, runtime: Runtime, connection: Connection, owner: SessionOwner) -> None:
         self.state = State.CONNECTED
+        self.wait_reason = WaitReason.LOBBY
         self.request_s = inf
         self._runtime = runtime
         self._connection = connection
@@ -65,13 +69,19 @@ class Session:
         self._heartbeat_due_s = self._timeout_s = inf
         self._expect_hello()
 
+    @property
+    def is_seated(self) -> bool:
+        """Whether the device is in a cluster."""
+        return self.wait_reason is WaitReason.CLUSTER
+
     def set_state(self, state: State) -> None:
         """Change to `state`, which must be the current one or follow it in TRANSITIONS."""
         previous_state = self.state
         if state is previous_state:
             return
-        verify_transition(previous_state, state)
-        self.state = state
+        verify_transition(TRANSITIONS, previous_state, state)
+        is_open_page = state in (State.WELCOME_BARRIER, State.IDLE)
+        self.state, self.wait_reason = state, WaitReason.IDLE if is_open_page else WaitReason.LOBBY
         if state is State.EXCLUDED:
             self._expect_hello()
         elif state is State.CLOSED:
@@ -105,7 +115,8 @@ class Session:
         elif now_s >= self._heartbeat_due_s:
             # A device that vanished without a seat must not get one.
             is_reply_required = (
-                self.state in (State.QUEUED, State.LOBBY, State.DEPOSITED)
+                self.state is State.CASTING
+                and not self.is_seated
                 and self.request_s == inf
                 and now_s - self._last_progress_s >= heartbeats.MIN_WAIT_FOR_REPLY_S
             )
@@ -185,15 +196,17 @@ class Session:
         self._schedule_deadline()
 
     def _send_heartbeat(self, now_s: float, is_reply_required: bool) -> None:
-        policy = self._owner.heartbeat_policy
-        interval_s = heartbeats.compute_interval_s(
-            policy, self.state, now_s - self._last_progress_s
-        )
+        policy, reason = self._owner.heartbeat_policy, self.wait_reason
+        interval_s = heartbeats.IDLE_INTERVAL_S
+        if self.state is not State.IDLE:
+            interval_s = heartbeats.compute_interval_s(
+                policy, reason, now_s - self._last_progress_s
+            )
         self._heartbeat_due_s, self._base_interval_s = now_s + interval_s, policy.base_interval_s
         if is_reply_required:
             self.request_s, self._timeout_s = now_s, now_s + DEVICE_TIMEOUT_S
         self._write_frame(
-            encode(heartbeats.build_heartbeat(policy, self.state, interval_s, is_reply_required))
+            encode(heartbeats.build_heartbeat(policy, reason, interval_s, is_reply_required))
         )
         self._schedule_deadline()
 

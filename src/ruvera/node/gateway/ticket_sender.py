@@ -1,9 +1,10 @@
-"""Keeps the ticket of one waiting device in a lobby."""
+"""The part of a Cast that keeps its ticket in a lobby."""
 
 from math import inf
 
 from ruvera.node.context import NodeContext
-from ruvera.node.gateway.cast import Cast
+from ruvera.node.gateway.actions import Action, ProbeServer, SendMessage
+from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.lobby.messages import SubmitTickets, Ticket, WithdrawTicket
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_REFRESH_INTERVAL_S
@@ -12,30 +13,34 @@ from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICKET_REFRESH_
 class TicketSender:
     """Submits a ticket to a lobby of this region, and refreshes it at the root lobby."""
 
-    def __init__(self, context: NodeContext, placement: Placement, cast: Cast) -> None:
+    def __init__(
+        self, context: NodeContext, placement: Placement, cast: Arrival, actions: list[Action]
+    ) -> None:
         self.joined_s = context.runtime.get_monotonic_s()
         self._context = context
         self._placement = placement
         self._cast = cast
+        self._actions = actions
         self._lobby: int | None = None
         self._live_count = 0
         self._sent_s = -inf
         self._probe_due_s = inf
         self._was_routed = self._was_sent_to_root = self._is_silent = False
 
-    def send_if_due(self) -> float:
+    def send_if_due(self, request_s: float) -> float:
         """Send the ticket if it is due, has changed, or its lobby or the link to it has failed.
 
+        `request_s` is the time of the heartbeat that the device has not answered, or infinity.
         Return the time of the next call, unless the device or the live servers change first.
         """
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
         if now_s >= self._probe_due_s:
             self._probe_due_s = inf
             if self._lobby is not None:
-                context.liveness.probe_server(self._lobby)
+                self._actions.append(ProbeServer(self._lobby))
         # A roster with many vanished members cannot even dissolve, and exposes the others.
         response_time_s = self._cast.hello.response_time_ms / 1000
-        silent_s = self._cast.session.request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
+        silent_s = request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
         is_changed, self._is_silent = self._is_silent != (now_s >= silent_s), now_s >= silent_s
         is_changed |= self._may_be_lost(now_s)
         is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
@@ -65,7 +70,7 @@ class TicketSender:
         if self._lobby is not None:
             message = WithdrawTicket(self._cast.voter_index, self._cast.join_id)
             lobbies = sorted({self._lobby, self._placement.get_root_lobby()})
-            self._context.runtime.broadcast(lobbies, message)
+            self._actions += (SendMessage(lobby, message) for lobby in lobbies)
             self.reset()
 
     def _may_be_lost(self, now_s: float) -> bool:
@@ -95,7 +100,8 @@ class TicketSender:
         if is_changed or now_s - self.joined_s >= TICKET_REFRESH_INTERVAL_S:
             self._lobby = self._placement.get_root_lobby()
             if is_changed and previous_lobby is not None and previous_lobby != self._lobby:
-                runtime.send(previous_lobby, WithdrawTicket(cast.voter_index, cast.join_id))
+                message = WithdrawTicket(cast.voter_index, cast.join_id)
+                self._actions.append(SendMessage(previous_lobby, message))
         else:
             self._lobby = self._placement.select_lobby()
         if self._sent_s == -inf:
@@ -117,4 +123,4 @@ class TicketSender:
             sent_at_s=runtime.get_wall_time_s(),
             needs_claim=not is_only_copy,
         )
-        runtime.send(self._lobby, SubmitTickets((ticket,)))
+        self._actions.append(SendMessage(self._lobby, SubmitTickets((ticket,))))

@@ -1,0 +1,178 @@
+"""The part of a Cast that requests its deposit, and proves it to the device."""
+
+from math import inf
+
+from ruvera.node.gateway.actions import (
+    Action,
+    DeferDeposit,
+    RecordDeposit,
+    Redirect,
+    Refuse,
+    RequestDeposit,
+    SendFrame,
+    SetDeadline,
+)
+from ruvera.node.gateway.arrival import Arrival
+from ruvera.node.gateway.cast_environment import CastEnvironment
+from ruvera.node.gateway.cast_state import DEPOSIT_TRANSITIONS, DepositState, verify_transition
+from ruvera.node.timing import FLUSH_DELAY_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.protocol import frames
+from ruvera.protocol.frames import DepositKind, RefusalReason
+from ruvera.serialization import encode
+
+# Most casts have a receipt by then, and a deposit's proof follows within 3 s of the cast.
+REQUEST_DELAY_S = 2 * PEER_TIMEOUT_S
+# A later request could miss the end of the grace.
+MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
+
+
+class CastDeposit:
+    """Appends to `actions`. `is_exclusive` is what the device has stated, or else the request."""
+
+    def __init__(
+        self, environment: CastEnvironment, arrival: Arrival, actions: list[Action]
+    ) -> None:
+        self.state = DepositState.INACTIVE
+        self.is_exclusive = arrival.hello.deposit_kind is DepositKind.EXCLUSIVE
+        self.has_dealt = arrival.hello.cluster_id is not None
+        self._environment = environment
+        self._context = environment.context
+        self._arrival = arrival
+        self._actions = actions
+        self._request_due_s = inf
+
+    @property
+    def is_unproven_exclusive(self) -> bool:
+        """Whether this deposit is about to join the ledger's reserve."""
+        return self.is_exclusive and DepositState.NONE < self.state < DepositState.PROVEN
+
+    def may_take_seat(self) -> bool:
+        """Return whether a peer cluster could count the cast."""
+        arrival = self._arrival
+        return not (
+            self.is_exclusive
+            or arrival.hello.deposit_kind is DepositKind.EXCLUSIVE
+            or arrival.hello.join.header.exposure_count
+            or self._context.state.deposits.is_excluded_from_clusters(arrival.voter_index)
+        )
+
+    def should_wait_for_set(self) -> bool:
+        """Return whether the ledger has the voter's deposit, and the cast can get no new seat."""
+        state = self._context.state
+        return (
+            state.has_deposit(self._arrival.voter_index)
+            and state.closed_index is None
+            and (not self.may_take_seat() or self._environment.clock.has_grace_expired())
+        )
+
+    def activate(self) -> None:
+        """Prove the voter's deposit, or request one when it is due. Later calls do nothing."""
+        if self.state is not DepositState.INACTIVE:
+            return
+        self._set_state(DepositState.NONE)
+        if self._send_proof():
+            return
+        is_urgent = self._arrival.hello.deposit_kind is not None or not self.may_take_seat()
+        if is_urgent and not self._context.state.is_voting_paused:
+            self._send_request()
+            return
+        clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
+        if clock.period is frames.Period.GRACE:
+            spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S
+            due_s = min(due_s, self._context.runtime.get_monotonic_s() + spare_s)
+        self._request_due_s = due_s
+
+    def advance(self) -> bool:
+        """Act on the time and the ledger, and return False if that ends the cast."""
+        context = self._context
+        if self.state is DepositState.INACTIVE:
+            return True
+        if not context.replica.is_ready:
+            self._actions.append(SetDeadline(context.runtime.get_monotonic_s() + TICK_INTERVAL_S))
+        elif self.state is DepositState.PROVEN and context.state.closed_index is not None:
+            self._actions.append(Refuse(RefusalReason.CLOSED))
+            return False
+        elif self._is_lost():
+            self._actions.append(Redirect(PEER_TIMEOUT_S))  # The device repeats its deposit.
+            return False
+        elif not self._send_proof() and self.state is DepositState.NONE:
+            self._request_if_due()
+        return True
+
+    def handle_lobby_request(self) -> None:
+        """Request an exclusive deposit, unless the device may have dealt or has a request."""
+        if self.state is DepositState.NONE and self._may_be_exclusive():
+            self._send_request(has_lobby_request=True)
+
+    def handle_deposit(self, deposit: frames.Deposit) -> None:
+        """Accept the answer to a request. Any other Deposit is ignored."""
+        if self.state is DepositState.REQUESTED:
+            self._set_state(DepositState.RECEIVED)
+            self.is_exclusive = deposit.public.is_exclusive
+            action_class = DeferDeposit if self.may_take_seat() else RecordDeposit
+            self._actions.append(action_class(deposit))
+
+    def handle_submission(self) -> None:
+        """Record that the recorder has a deposit of the voter."""
+        self._set_state(DepositState.SUBMITTED)
+
+    def _set_state(self, state: DepositState) -> None:
+        verify_transition(DEPOSIT_TRANSITIONS, self.state, state)
+        self.state = state
+
+    def _is_lost(self) -> bool:
+        recorder, voter_index = self._environment.recorder, self._arrival.voter_index
+        if self.state < DepositState.SUBMITTED or self._context.state.get_receipt_index(
+            voter_index
+        ):
+            return False
+        if self.state is DepositState.PROVEN:
+            return recorder.get_proof_index(voter_index) is None
+        return not recorder.has_voter(voter_index) and not self._context.state.has_deposit(
+            voter_index
+        )
+
+    def _send_proof(self) -> bool:
+        """Return whether the device has the proof now."""
+        if self.state is not DepositState.PROVEN and (
+            proven := self._environment.recorder.prove_deposit(self._arrival.voter_index)
+        ):
+            self._set_state(DepositState.PROVEN)
+            self._actions.append(SendFrame(encode(frames.Deposited(proven))))
+        return self.state is DepositState.PROVEN
+
+    def _request_if_due(self) -> None:
+        now_s = self._context.runtime.get_monotonic_s()
+        if now_s + FLUSH_DELAY_S < self._request_due_s:  # A timer may fire slightly early.
+            self._actions.append(SetDeadline(self._request_due_s))
+        elif self._context.is_voting_live:
+            self._send_request()
+        else:
+            self._actions.append(SetDeadline(now_s + TICK_INTERVAL_S))
+
+    def _send_request(self, has_lobby_request: bool = False) -> None:
+        state, voter_index = self._context.state, self._arrival.voter_index
+        self._request_due_s = inf
+        granted_key = state.amendments.get_granted_key(voter_index)
+        if state.grace_ended_index or state.deposits.is_barred(voter_index, granted_key):
+            return  # The ledger would not record the deposit.
+        self.is_exclusive = has_lobby_request or self.is_exclusive or self._is_exclusive_due()
+        self._set_state(DepositState.REQUESTED)
+        self._actions.append(RequestDeposit(self.is_exclusive))
+
+    def _may_be_exclusive(self) -> bool:
+        state, arrival = self._context.state, self._arrival
+        return not (
+            self.has_dealt
+            or arrival.hello.join.header.exposure_count
+            or state.get_reserving_cluster(arrival.voter_index)
+            or state.deposits.is_exposed(arrival.voter_index)
+        )
+
+    def _is_exclusive_due(self) -> bool:
+        deposits, unproven = (
+            self._context.state.deposits,
+            self._environment.unproven_exclusive_casts,
+        )
+        is_short = deposits.pending.exclusive_count + len(unproven) < deposits.reserve_size
+        return is_short and self._may_be_exclusive()
