@@ -9,7 +9,7 @@ These come from reading the code and from profiles. They were changed together, 
 
 | Cause | Change |
 | --- | --- |
-| The limit of 300 deposits a second ignored the capacity. "Overload" meant a queue, which needed 60 admitted casts on one gateway: 1,680 on 28 servers. | A fallback waits in memory while its gateway is congested. Otherwise those of connected devices are limited to 12 a second plus 5% of the traffic. |
+| The limit of 300 deposits a second ignored the capacity. "Overload" meant a queue, which needed 60 admitted casts on one gateway: 1,680 on 28 servers. | A fallback waits in memory while its gateway is congested. Otherwise those of connected devices are limited to 8 a second or 5% of the traffic. |
 | A queued cast got no request, and an admitted one none while there was a queue. Its member left, and the ballot was lost. | Every cast gets the request after 2 s. It costs the gateway two frames. |
 | An upload was repeated after 0.4, 1.2 and 2.8 s, to up to 15 holders, and each verified it each time. A new batch started every 250 ms, however many were open. | The timeout is twice the last upload's duration. At most four batches are open. |
 | Every server copied the first 360 deposits at once, and then 6 a second: 72,000 copies on 200 servers. | The limit is on the copies of all servers together: 2,880, and then 48 a second. It is unchanged for 8 servers. On 200, it covers 14 deposits a minute. |
@@ -19,7 +19,7 @@ A gateway is congested while it queues casts, its event loop lags 40 ms, or one 
 deposit is already on the gateway, and is recorded later even if its device has left. The device is told nothing before the ledger has it.
 
 **The cost.** A deferred deposit is in one gateway's memory, and is lost with that gateway if its member has left without a proof. Under congestion, or when
-more than about 240 casts plus a second's traffic pass 2 s together, the page says "you may leave" later than 3 s.
+more than 80 casts, or half a second's traffic, pass 2 s together, the page says "you may leave" later than 3 s.
 
 ## Options
 

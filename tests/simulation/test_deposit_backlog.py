@@ -65,9 +65,9 @@ def test_gateway_requests_all_deposits_after_two_seconds(election):
 
 @pytest.mark.usefixtures("full_reserve")
 def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, monkeypatch):
-    monkeypatch.setattr(deposit_backlog, "BASE_RATE", 0.5 * len(election.world.hosts))
+    monkeypatch.setattr(deposit_backlog, "MIN_RATE", len(election.world.hosts))
     send_fallbacks(election, range(100, 124))
-    for duration_s, expected_count in [(1, 10), (8, 14)]:
+    for duration_s, expected_count in [(0.7, 10), (8, 18)]:
         election.world.run_for(duration_s)
         assert count_recorded_fallbacks(election) == expected_count
 

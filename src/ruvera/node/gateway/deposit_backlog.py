@@ -22,9 +22,9 @@ from ruvera.protocol import frames
 from ruvera.runtime import ConditionalTimer
 
 # Fallbacks a second on all gateways together. More casts than this fill clusters within 2 s.
-BASE_RATE = 12.0
+MIN_RATE = 8.0
 TRAFFIC_SHARE = 0.05
-BURST_S = 20 * PEER_TIMEOUT_S
+BURST_S = 10 * PEER_TIMEOUT_S
 MIN_BURST_COUNT = 4
 # A device that was only excluded from a cluster has sent its deposit again by then.
 DEPARTURE_DELAY_S = PEER_TIMEOUT_S
@@ -110,6 +110,6 @@ class DepositBacklog:
             self._on_due(voter_index, deposit)
 
     def _compute_rate(self) -> float:
-        context, rate = self._context, BASE_RATE + TRAFFIC_SHARE * self._traffic.get_voter_rate()
+        context, rate = self._context, max(MIN_RATE, TRAFFIC_SHARE * self._traffic.get_voter_rate())
         gateway_count = max(1, len(context.replica.live_servers))
         return min(rate, compute_max_deposit_rate(context.manifest)) / gateway_count
