@@ -10,7 +10,6 @@ from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest
 from ruvera.node.gateway import cast_scheduler
-from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.gateway.queue_balancer import QueueWaitReply, QueueWaitRequest
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.routing import Envelope
@@ -215,12 +214,12 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     limit_capacity(election, monkeypatch, voters_per_s=2.5)
     start_s, admission_times_s = election.world.now_s, {}
 
-    def record_admission(deposits, cast):
+    def record_admission(scheduler, cast):
         admission_times_s.setdefault(cast.voter_index, election.world.now_s)
-        add_cast(deposits, cast)
+        admit_cast(scheduler, cast)
 
-    add_cast = CastDeposit.add_cast
-    monkeypatch.setattr(CastDeposit, "add_cast", record_admission)
+    admit_cast = cast_scheduler.CastScheduler._admit_cast
+    monkeypatch.setattr(cast_scheduler.CastScheduler, "_admit_cast", record_admission)
     for region, count in enumerate((160, 120, 80, 40)):
         election.add_devices(count, spread_s=32, region=region)
     election.schedule_close(delay_s=32)
