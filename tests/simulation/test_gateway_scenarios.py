@@ -228,7 +228,9 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     drain_s = len(election.devices) / 2.5
     assert max(admission_times_s.values()) - start_s < drain_s / 0.9
     for rank, device in enumerate(sorted(election.devices, key=lambda item: item.row.arrival_s)):
-        turn_error_s = admission_times_s[device.row.voter_index] - start_s - rank / 2.5
+        # A set may count a queued cast, which is then never admitted.
+        served_s = admission_times_s.get(device.row.voter_index, device.deposit_s)
+        turn_error_s = served_s - start_s - rank / 2.5
         assert turn_error_s < 0.2 * drain_s
 
 
