@@ -62,3 +62,6 @@ A roster of ten survives no dropout, so the limit stays at 12.
 
 With an fsync of 2 s on every disk and three casts a second, the leader was deposed in 1 of 8 seeds, and read barriers failed for 17 s.
 A follower had watched a `deposits_recorded` for 15 s, although it had committed elsewhere after 8 s. Why that follower was so late is not traced.
+
+After a coordinator's crash, the gateways repeated its tickets before the lobby's next tick had dropped their seats. The lobby ignored them, so those voters
+waited for the refresh at 3 s. It now drops such seats first. `test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refresh` failed before.

@@ -10,7 +10,12 @@ from ruvera.ledger.state import ElectionState
 from ruvera.node.coordinator.coordinator import Coordinator
 from ruvera.node.coordinator.dealing import compute_deal_timeout_s
 from ruvera.node.coordinator.finishing import Certifying
-from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
+from ruvera.node.coordinator.messages import (
+    AttachMember,
+    ForwardReply,
+    ForwardRequest,
+    StandbyRoster,
+)
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.supervisor import Supervisor
 from ruvera.node.evidence.messages import EvidenceStored, StoreEvidence
@@ -171,6 +176,7 @@ def test_roster_that_arrives_during_a_leader_election_is_not_lost(election, stag
 
 
 def test_successor_gets_the_answers_of_moved_members_with_their_attaches(election, stage_times_s):
+    record_messages(election, StandbyRoster, lambda _: True)  # With it, the successor resumes.
     election.add_devices(20, rtt_ms=400)
     cluster_id, coordinator = wait_for_cluster(election)
     election.world.message_filters.append(

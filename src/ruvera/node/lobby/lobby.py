@@ -121,6 +121,9 @@ class Lobby:
             self._has_backlog = True
             return
         now_s = self._runtime.get_monotonic_s()
+        if self._context.replica.live_servers != self._live_servers:
+            # Gateways repeat a failed coordinator's tickets at once, before the next tick.
+            self._remove_lost_seats(now_s)
         ticket_error: VerificationError | None = None
         for ticket in message.tickets[:MAX_BATCH_SIZE]:
             try:
