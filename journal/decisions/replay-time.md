@@ -42,3 +42,23 @@ each entry is read twice. None of this was measured on the fleet.
   that had ended.
 
 24 seeds of the simulation passed with a snapshot every 3 entries, and restored 110 of them.
+
+## Ten million members
+
+With 10,000,000 members the voter table alone has 40 MB. Pickling, hashing, joining and binding it for SQLite all ran on the event loop, and the log's next
+rounds waited for that transaction. The design measured a stall of 1.3 s with 20,000,000.
+
+The event loop now only copies the state. A thread pickles the copy into `state.snapshot`, through a Python callback that lets the loop take the GIL after each frame.
+It syncs every 4 MiB, so that the log's sync never finds much dirty data. The file need not be consistent with the database: its MAC covers the root,
+and the size must be committed. An I/O error keeps the previous file.
+
+`python -m benchmarks.snapshot_cost`, with 3,014,877 ballots, single runs on a busy machine. The restart includes hashing the whole log, and no roll file.
+
+| Build | Restart, CPU s | Longest stall, s | Peak memory, MB |
+| --- | --- | --- | --- |
+| Before, and before [batch application](batch-application.md) | 3.4 | 0.301 | 560 |
+| A copy and a thread | 2.6 | 0.050 | 424 |
+| Arrays pickled from their buffers | 2.8 | 0.047 | 387 |
+
+Not built: `fork`, which is unsafe beside the storage thread and absent from the simulation; and incremental snapshots, which need a hand-written format. The copy takes 22 ms
+for the table and 4 ms for the ended clusters. Millions of postal marks or deposits would add their sets to it, which we have not measured.
