@@ -22,7 +22,7 @@ from time import monotonic, process_time, sleep, thread_time
 
 from ruvera.cli.main import main as run_command
 from ruvera.runtime import ConditionalTimer
-from ruvera.server import loop_runtime, peer_transport, process
+from ruvera.server import loop_runtime, peer_transport, process, worker_pool
 from ruvera.simulator import server_main
 from ruvera.simulator.local_cluster import LocalCluster
 
@@ -35,11 +35,11 @@ call_counts: Counter[str] = Counter()
 cpu_times_s: Counter[str] = Counter()
 
 
-def call_timed(name: str, function: Callable[..., None], *arguments: object) -> None:
+def call_timed(name: str, function: Callable[..., object], *arguments: object) -> object:
     """Add one call of `function` to the counters of `name`."""
     start_s = thread_time()
     try:
-        function(*arguments)
+        return function(*arguments)
     finally:
         cpu_times_s[name] += thread_time() - start_s
         call_counts[name] += 1
@@ -54,7 +54,7 @@ def describe_callback(callback: Callable[[], None]) -> str:
 
 
 def instrument_runtime() -> None:
-    """Time every message handler, timer and write to peers."""
+    """Time every message handler, timer, job and write to peers."""
     runtime_class, transport_class = loop_runtime.LoopRuntime, peer_transport.PeerTransport
     subscribe, call_later = runtime_class.subscribe, runtime_class.call_later
     flush_links = transport_class._flush_links
@@ -64,6 +64,11 @@ def instrument_runtime() -> None:
     runtime_class.call_later = lambda self, delay_s, callback: call_later(
         self, delay_s, partial(call_timed, describe_callback(callback), callback)
     )
+    run_job, execute_job = runtime_class.run_job, worker_pool.execute_job
+    runtime_class.run_job = lambda self, job, on_result: run_job(
+        self, job, partial(call_timed, f"result of {describe_callback(job)}", on_result)
+    )
+    worker_pool.execute_job = lambda job: call_timed(describe_callback(job), execute_job, job)
     transport_class._flush_links = lambda self: call_timed("peer writes", flush_links, self)
 
 

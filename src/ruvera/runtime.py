@@ -10,9 +10,11 @@ from enum import Enum
 from random import Random
 from typing import Protocol, TypeVar
 
+from ruvera.errors import VerificationError
 from ruvera.serialization import Record
 
 MessageT = TypeVar("MessageT", bound=Record)
+ResultT = TypeVar("ResultT")
 # Passes a snapshot, piece by piece, to its argument. It may run on another thread.
 SnapshotWriter = Callable[[Callable[[bytes], object]], None]
 
@@ -34,6 +36,15 @@ class Runtime(Protocol):
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         """Run `callback` once, after at least `delay_s`."""
+
+    def run_job(
+        self, job: Callable[[], ResultT], on_result: Callable[[ResultT | VerificationError], None]
+    ) -> None:
+        """Call `on_result` once, with the result of `job` or the VerificationError that it raised.
+
+        `job` may run in another process, and more than once. So it must be pure and picklable, and
+        hold no secret. Results come in any order. Any other exception stops the server.
+        """
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
@@ -129,6 +140,14 @@ class Storage(Protocol):
 
     def write_snapshot(self, writer: SnapshotWriter) -> None:
         """Replace the snapshot with the output of `writer`, in the background and best-effort."""
+
+
+def execute_job(job: Callable[[], ResultT]) -> ResultT | VerificationError:
+    """Return the result of `job`, or the VerificationError that it raised."""
+    try:
+        return job()
+    except VerificationError as error:
+        return error
 
 
 def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:

@@ -22,6 +22,7 @@ from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.credentials import format_code
 from ruvera.election.question import Question
 from ruvera.errors import InputError, RuveraError
+from ruvera.server.worker_pool import MAX_WORKER_COUNT
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.neighbors import count_neighbors, run_neighbors
 from ruvera.simulator.schedule import SHORT_GRACE_S
@@ -49,6 +50,7 @@ class _ClusterOptions:
     close_s: float
     grace_s: float
     has_neighbors: bool
+    worker_count: int
 
 
 @click.group(context_settings={"show_default": True})
@@ -76,6 +78,13 @@ def manage_cluster() -> None:
     "has_neighbors",
     is_flag=True,
     help="Keep simulated members voting, so that a single ballot gets a receipt.",
+)
+@click.option(
+    "--workers",
+    "worker_count",
+    type=click.IntRange(0, MAX_WORKER_COUNT),
+    default=0,
+    help="`ruvera server --workers` for each server.",
 )
 @click.option("--foreground", "is_foreground", is_flag=True, help="Run until Ctrl-C.")
 def start_cluster(is_foreground: bool, **option_values: Any) -> None:
@@ -151,6 +160,7 @@ async def _supervise_cluster(options: _ClusterOptions) -> None:
         questions=options.questions,
         trustee_count=options.trustee_count,
         has_trustee_key=options.has_trustee_key,
+        worker_count=options.worker_count,
     )
     async with cluster:
         _write_codes(cluster, options.voter_count)

@@ -14,6 +14,7 @@ from ruvera.server.logs import configure_logging
 from ruvera.server.process import ServerOptions, load_configuration, run_server
 from ruvera.server.storage import initialize_data_directory
 from ruvera.server.tls import CertificateFiles
+from ruvera.server.worker_pool import MAX_DEFAULT_WORKER_COUNT, MAX_WORKER_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -98,6 +99,13 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
     show_default=True,
     help="Lowest level of the JSON log on stderr.",
 )
+@click.option(
+    "--workers",
+    "worker_count",
+    type=click.IntRange(0, MAX_WORKER_COUNT),
+    help="Processes that verify ballots.  [default: one for each further core, at most "
+    f"{MAX_DEFAULT_WORKER_COUNT}; 0 if servers share the host]",
+)
 def start_server(
     election_directory: Path,
     key_directory: Path,
@@ -106,6 +114,7 @@ def start_server(
     browser_certificate: Path | None,
     browser_key: Path | None,
     log_level: str,
+    worker_count: int | None,
 ) -> None:
     """Run one tally server until SIGTERM or SIGINT."""
     browser_files = None
@@ -114,7 +123,13 @@ def start_server(
     elif browser_certificate or browser_key:
         raise click.UsageError("--browser-certificate and --browser-key must be given together")
     options = ServerOptions(
-        election_directory, key_directory, data_directory, listen_host, browser_files, log_level
+        election_directory,
+        key_directory,
+        data_directory,
+        listen_host,
+        browser_files,
+        log_level,
+        worker_count,
     )
     configure_logging("", log_level)  # The server's name is known only once its files are loaded.
     try:

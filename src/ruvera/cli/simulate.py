@@ -9,6 +9,7 @@ from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.election.question import Question
+from ruvera.server.worker_pool import MAX_WORKER_COUNT
 from ruvera.simulator.fleet import ShardOptions, run_shard
 from ruvera.simulator.simulation import Simulation, SimulationOptions
 from ruvera.simulator.tasks import run_interruptibly
@@ -49,6 +50,13 @@ from ruvera.simulator.workload import parse_shard, read_faults, read_trace
     type=click.IntRange(1, 256),
     help="Device processes.  [default: by the peak arrival rate, at most one for each core]",
 )
+@click.option(
+    "--server-workers",
+    "server_worker_count",
+    type=click.IntRange(0, MAX_WORKER_COUNT),
+    default=0,
+    help="`ruvera server --workers` for each server.",
+)
 @support.seed_option
 def run_simulation(
     server_count: int | None,
@@ -64,6 +72,7 @@ def run_simulation(
     election_directory: Path | None,
     shard: str | None,
     worker_count: int | None,
+    server_worker_count: int,
     seed: int,
 ) -> None:
     """Replay a trace of voters, inject faults and check the promises.
@@ -80,6 +89,8 @@ def run_simulation(
                 "--servers, --trustees, --trustee-key, --faults, --close-s, --grace-s and "
                 "--roll-size cannot be used with --election"
             )
+        if server_worker_count:
+            raise click.UsageError("with --election, give --workers to each `ruvera server`")
         shard_options = ShardOptions(
             election_directory=election_directory,
             trace_path=trace_path,
@@ -109,6 +120,7 @@ def run_simulation(
         grace_s=grace_s,
         roll_size=roll_size,
         worker_count=worker_count,
+        server_worker_count=server_worker_count,
         seed=seed,
     )
     summary = run_interruptibly(Simulation(options, click.echo).run()).summary

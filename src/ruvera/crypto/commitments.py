@@ -50,11 +50,17 @@ class CommitmentKey:
         pairs = zip(self._bit_points, bits, strict=True)
         return sum_points([prepared_point, *(points[bit] for points, bit in pairs)])
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Pickle without the tables. The receiving process has its own."""
+        return get_commitment_key, (self.election_key, self.opening_size - 1)
+
     @cached_property
     def _bit_points(self) -> list[tuple[Point, Point]]:
         """`G_i * (bit + 1)` for each bit. An addition of `G_i * 0` would be skipped."""
         return [(item.point, item.point + item.point) for item in self._generators[:-1]]
 
 
-# The cache keeps the table of the election key.
-get_commitment_key = lru_cache(maxsize=8)(CommitmentKey)
+@lru_cache(maxsize=8)
+def get_commitment_key(election_key: Point, vector_size: int) -> CommitmentKey:
+    """Return a cached CommitmentKey, which keeps the table of `election_key`."""
+    return CommitmentKey(election_key, vector_size)

@@ -16,7 +16,7 @@ from ruvera.node.evidence import messages as evidence_messages
 from ruvera.node.lifecycle import majority_time
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby import messages as lobby_messages
-from ruvera.runtime import MessageT, Runtime
+from ruvera.runtime import MessageT, ResultT, Runtime
 from ruvera.serialization import Decoder, Index, Record, Signature, encode
 
 # The intermediate server can replay a message at any time, so each of these must tolerate that.
@@ -96,6 +96,11 @@ class RoutingRuntime:
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._runtime.call_later(delay_s, callback)
+
+    def run_job(
+        self, job: Callable[[], ResultT], on_result: Callable[[ResultT | VerificationError], None]
+    ) -> None:
+        self._runtime.run_job(job, on_result)
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]

@@ -5,8 +5,9 @@ A peer cluster has a Draft. A set of deposits has a SetDraft, and its trustees a
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated
 
 from msgspec import Meta
@@ -257,6 +258,20 @@ def verify_draft(
 
     `verified_joins` has P - M for each join whose signature and proofs the caller has verified.
     """
+    find_key = partial(find_join_key, electorate)
+    draft = verify_draft_proofs(manifest, election_key, data, find_key, verified_joins)
+    draft.verify_current_keys(electorate)
+    return draft
+
+
+def verify_draft_proofs(
+    manifest: Manifest,
+    election_key: Point,
+    data: bytes,
+    find_key: Callable[[JoinHeader], bytes],
+    verified_joins: Mapping[Join, Point],
+) -> VerifiedDraft:
+    """Run `verify_draft`, except for `verify_current_keys`. `find_key` returns a voter's key."""
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
     verify_set(cluster, draft.positions)
@@ -273,14 +288,12 @@ def verify_draft(
             cluster, dealer.position, dealer.coefficients_digest, dealer.signature
         )
     for header in unverified_headers.values():
-        verify_header(manifest, header, find_join_key(electorate, header))
+        verify_header(manifest, header, find_key(header))
     commitments = decode_points(draft.commitments, cluster.threshold)
     if commitments[0] != sum_points(remainders):
         raise VerificationError("the summed commitments do not match the ballot commitments")
     key, digest = get_ballot_key(manifest, election_key), compute_draft_digest(data)
-    verified_draft = VerifiedDraft(manifest, key, digest, commitments, draft, cluster)
-    verified_draft.verify_current_keys(electorate)
-    return verified_draft
+    return VerifiedDraft(manifest, key, digest, commitments, draft, cluster)
 
 
 def verify_set_draft(

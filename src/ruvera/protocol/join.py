@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import astuple, replace
 
 from ruvera.crypto.ballot import PreparedBallot, SealedBallot, compute_ballot_sizes, verify_ballot
-from ruvera.crypto.channel import ExchangeKey
+from ruvera.crypto.channel import ExchangeKey, verify_exchange_key
 from ruvera.crypto.commitments import CommitmentKey, get_commitment_key
 from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey, verify_signature
@@ -102,3 +102,9 @@ def verify_sealed_ballot(
         return verify_ballot(key, manifest.layout.constraints, context, ballot)
     except VerificationError as error:
         raise VerificationError(f"ballot of voter {header.voter_index}: {error}") from error
+
+
+def verify_join_contents(manifest: Manifest, election_key: Point, join: Join) -> Point:
+    """Verify the exchange key and the ballot of `join`. Return its remainder's commitment."""
+    verify_exchange_key(join.header.exchange_key)
+    return verify_sealed_ballot(manifest, election_key, join.header, join.ballot)

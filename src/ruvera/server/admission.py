@@ -5,6 +5,7 @@ import socket
 import struct
 import sys
 import time
+from collections.abc import Callable
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
@@ -62,7 +63,14 @@ class AdmissionControl:
     There is no limit per address, because many voters share one behind a carrier's NAT.
     """
 
-    def __init__(self, runtime: Runtime, gateway: Gateway, descriptor_limit: int) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        gateway: Gateway,
+        descriptor_limit: int,
+        get_job_delay_s: Callable[[], float] = lambda: 0.0,
+    ) -> None:
+        self._get_job_delay_s = get_job_delay_s
         self.refused_count = 0
         self._runtime = runtime
         self._gateway = gateway
@@ -101,7 +109,8 @@ class AdmissionControl:
         elapsed_s = time.monotonic() - self._last_sample_s
         self._last_sample_s += elapsed_s
         self._schedule_sample()
-        lag_s = min(max(elapsed_s - delay_s, 0.0), MAX_LAG_SAMPLE_S)
+        # The queue of the workers delays voters as the queue of the event loop does.
+        lag_s = min(max(elapsed_s - delay_s, self._get_job_delay_s()), MAX_LAG_SAMPLE_S)
         load = self._gateway.load
         load.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - load.event_loop_lag_s)
         self._throttle_rate = rate = min(

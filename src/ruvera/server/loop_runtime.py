@@ -12,10 +12,11 @@ from typing import Any
 
 from ruvera.consensus.messages import Superseded
 from ruvera.errors import InvariantError, VerificationError
-from ruvera.runtime import MessageT
+from ruvera.runtime import MessageT, ResultT
 from ruvera.serialization import Decoder, Record, encode
 from ruvera.server.fatal import abort_process, call_or_abort
 from ruvera.server.peer_transport import PeerTransport
+from ruvera.server.worker_pool import WorkerPool
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +29,7 @@ class LoopRuntime:
     def __init__(self, transport: PeerTransport) -> None:
         self.server_index = transport.server_index
         self.rng: Random = SystemRandom()
+        self.worker_pool = WorkerPool()
         self._transport = transport
         self._loop = asyncio.get_running_loop()
         self._handlers: dict[type[Record], Callable[[int, Any], None]] = {}
@@ -57,6 +59,14 @@ class LoopRuntime:
         if due_ms not in self._callbacks_by_due_ms:
             self._schedule_timer(due_ms)
         self._callbacks_by_due_ms[due_ms].append(callback)
+
+    def run_job(
+        self, job: Callable[[], ResultT], on_result: Callable[[ResultT | VerificationError], None]
+    ) -> None:
+        """Call `on_result` with the result of `job`, which runs in a worker if one is ready."""
+        self.worker_pool.submit_job(
+            job, lambda result: None if self._is_closed else on_result(result)
+        )
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]

@@ -1,10 +1,7 @@
 """Prometheus metrics, read from the components at scrape time so that hot paths pay nothing."""
 
-import resource
-import sys
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
-from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -13,9 +10,11 @@ from prometheus_client.registry import Collector
 from ruvera.api.responses import StatusResponse
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
+from ruvera.server.memory_usage import read_peak_rss_bytes
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage
+from ruvera.server.worker_pool import WorkerPool
 
 
 @dataclass(eq=False)
@@ -27,6 +26,7 @@ class ServerCollector(Collector):
     transport: PeerTransport
     storage: GroupCommitStorage
     admission: AdmissionControl
+    worker_pool: WorkerPool
 
     def create_registry(self) -> CollectorRegistry:
         """Return a registry with these metrics and the standard process metrics."""
@@ -64,7 +64,9 @@ class ServerCollector(Collector):
         yield "overloaded", "1 while a new cast would be queued.", gateway.is_overloaded
         yield "missing_evidence", "Copies that no live server could supply.", missing_count
         yield "evidence_backlog_seconds", "Oldest evidence without a fragment here.", backlog_age_s
-        yield "peak_rss_bytes", "Peak resident memory.", _read_peak_rss_bytes()
+        yield "peak_rss_bytes", "Peak resident memory.", read_peak_rss_bytes()
+        yield "workers", "Workers that take jobs.", self.worker_pool.ready_count
+        yield "worker_peak_rss_bytes", "Sum for the workers.", self.worker_pool.peak_rss_bytes
         if context.replica.is_ready:
             yield "open_clusters", "Clusters in progress.", len(context.state.open_clusters)
         if context.replica.is_ready:
@@ -89,6 +91,8 @@ class ServerCollector(Collector):
         yield "sessions_evicted", "Devices dropped at capacity.", self.node.gateway.evicted_count
         yield "deposit_requests", "Requests to devices.", self.node.gateway.deposit_request_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
+        yield "worker_cpu_seconds", "CPU time of all workers.", self.worker_pool.cpu_s
+        yield "worker_failures", "Workers that exited or timed out.", self.worker_pool.failure_count
 
 
 def _read_status_gauges(status: StatusResponse) -> Iterator[tuple[str, str, float | None]]:
@@ -128,11 +132,3 @@ def _read_labeled_gauges(
         ("suspended_server", "Each server without roles.", "server", suspended_names),
     ):
         yield name, description, label, {value: 1 for value in label_values if value}
-
-
-def _read_peak_rss_bytes() -> int:
-    if sys.platform != "linux":
-        return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    # Linux's ru_maxrss includes the parent's memory from before the exec.
-    status = Path("/proc/self/status").read_text()
-    return int(status.partition("VmHWM:")[2].split()[0]) * 1024

@@ -45,6 +45,7 @@ from ruvera.server.tls import (
     create_peer_contexts,
     create_public_context,
 )
+from ruvera.server.worker_pool import compute_default_worker_count
 
 logger = logging.getLogger(__name__)
 
@@ -53,7 +54,10 @@ _OPENING_POLL_INTERVAL_S = 0.2
 
 @dataclass(frozen=True, slots=True)
 class ServerOptions:
-    """The options of `ruvera server`. A `listen_host` of None means every address."""
+    """The options of `ruvera server`.
+
+    A `listen_host` of None means every address, and a `worker_count` of None the default.
+    """
 
     election_directory: Path
     key_directory: Path
@@ -61,6 +65,7 @@ class ServerOptions:
     listen_host: str | None = None
     browser_certificate: CertificateFiles | None = None
     log_level: str = "info"
+    worker_count: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,6 +132,10 @@ async def start_components(
     storage = resources.enter_context(closing(GroupCommitStorage(database)))
     transport = transport_class(manifest, server_index, peer_contexts)
     runtime = resources.enter_context(closing(LoopRuntime(transport)))
+    resources.push_async_callback(runtime.worker_pool.stop_workers)
+    if (worker_count := options.worker_count) is None:
+        worker_count = compute_default_worker_count(manifest, server_index)
+    runtime.worker_pool.start_workers(manifest, worker_count)
     closing_store = BackgroundKeyDirectoryStore(options.key_directory, manifest.digest)
     resources.callback(closing_store.close)
     closing_store.register_election()
@@ -145,8 +154,12 @@ async def start_components(
     )
     transport.start(peer_socket, runtime.dispatch_frame)
     resources.callback(transport.close)
-    admission = AdmissionControl(runtime, node.gateway, descriptor_limit)
-    metrics = ServerCollector(node, status_builder, transport, storage, admission).create_registry()
+    admission = AdmissionControl(
+        runtime, node.gateway, descriptor_limit, runtime.worker_pool.get_queue_delay_s
+    )
+    metrics = ServerCollector(
+        node, status_builder, transport, storage, admission, runtime.worker_pool
+    ).create_registry()
     application = create_application(node, status_builder, metrics)
     await resources.enter_async_context(
         serve_public_port(

@@ -57,6 +57,7 @@ class LocalCluster:
         questions: Sequence[Question] = (),
         trustee_count: int = DEFAULT_TRUSTEE_COUNT,
         has_trustee_key: bool = False,
+        worker_count: int = 0,
     ) -> None:
         self.directory = directory
         self.election_directory = directory / "election"
@@ -74,6 +75,7 @@ class LocalCluster:
                 get_key_directory(self._prepared_directory, index),
                 directory / "data" / str(index),
                 self._log_directory / f"server-{index}.log",
+                worker_count,
             )
             for index in range(server_count)
         ]

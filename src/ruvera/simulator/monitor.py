@@ -25,6 +25,8 @@ _RETRY_INTERVAL_S = 0.2
 _MIN_PROBE_INTERVAL_S = 1.0
 _MAX_PROBES_PER_SECOND = 25
 _RESTART_PROBE_INTERVAL_S = 0.05
+_CPU_METRICS = ("process_cpu_seconds_total", "ruvera_worker_cpu_seconds_total")
+_MEMORY_METRICS = ("ruvera_peak_rss_bytes", "ruvera_worker_peak_rss_bytes")
 
 
 class _QuestionCounts(msgspec.Struct):
@@ -226,11 +228,13 @@ class Monitor:
         if body is None:
             return
         metrics = dict(line.split(" ", 1) for line in body.decode().splitlines())
+        cpu_s = sum(float(metrics[name]) for name in _CPU_METRICS)
+        rss_bytes = sum(float(metrics[name]) for name in _MEMORY_METRICS)
         self.samples[server_index].append(
             ResourceSample(
                 time_s=round(self.get_elapsed_s(), 2),
-                cpu_s=round(float(metrics["process_cpu_seconds_total"]), 3),
-                peak_rss_mb=round(float(metrics["ruvera_peak_rss_bytes"]) / 1e6),
+                cpu_s=round(cpu_s, 3),
+                peak_rss_mb=round(rss_bytes / 1e6),
                 is_leader=float(metrics["ruvera_leader"]) > 0,
             )
         )

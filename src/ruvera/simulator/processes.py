@@ -1,7 +1,6 @@
 """Child processes that cannot outlive their parent, and race-free port reservation."""
 
 import asyncio
-import ctypes
 import io
 import os
 import signal
@@ -12,9 +11,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import IO
 
+from ruvera.server.parent_death import request_kill_on_parent_exit
+
 PARTITION_COMMAND = "partition"
 HEAL_COMMAND = "heal"
-_PR_SET_PDEATHSIG = 1
 
 
 async def start_child(
@@ -41,10 +41,10 @@ def send_command(process: asyncio.subprocess.Process, command: str) -> None:
 
 
 def signal_child(process: asyncio.subprocess.Process, signal_number: int) -> None:
-    """Send a signal to `process`, unless it has exited."""
+    """Send a signal to `process` and its workers, unless it has exited."""
     if process.returncode is None:
         with suppress(ProcessLookupError):
-            os.kill(process.pid, signal_number)
+            os.killpg(process.pid, signal_number)
 
 
 async def kill_child(process: asyncio.subprocess.Process) -> None:
@@ -58,9 +58,7 @@ def exit_with_parent(on_command: Callable[[str], None]) -> None:
 
     `on_command` receives each command of `send_command`, on a background thread.
     """
-    if sys.platform == "linux":
-        # Unlike the thread below, the kernel also ends a process that SIGSTOP has paused.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    request_kill_on_parent_exit()
 
     def read_commands() -> None:
         # An unbuffered file holds no lock that could block the interpreter's shutdown.

@@ -25,10 +25,16 @@ class PartitionableTransport(PeerTransport):
 
 
 def main() -> None:
-    """Run a server. The arguments are its election, key and data directories and its host."""
+    """Run a server. The arguments are its election, key and data directories, host and workers."""
     watch_partition_commands(_partitioned)
     election_directory, key_directory, data_directory = map(Path, sys.argv[1:4])
-    options = ServerOptions(election_directory, key_directory, data_directory, sys.argv[4])
+    options = ServerOptions(
+        election_directory,
+        key_directory,
+        data_directory,
+        sys.argv[4],
+        worker_count=int(sys.argv[5]),
+    )
     try:
         run_server(options, transport_class=PartitionableTransport)
     except (RuveraError, OSError) as error:

@@ -30,12 +30,19 @@ class ServerProcess:
         key_directory: Path,
         data_directory: Path,
         log_path: Path,
+        *further_arguments: object,
     ) -> None:
         self.key_directory = key_directory
         self.data_directory = data_directory
         self.log_path = log_path
         self._module = module
-        self._arguments = (election_directory, key_directory, data_directory, LOOPBACK_HOST)
+        self._arguments = (
+            election_directory,
+            key_directory,
+            data_directory,
+            LOOPBACK_HOST,
+            *further_arguments,
+        )
         self._process: asyncio.subprocess.Process | None = None
         self._is_paused = False
         self._is_partitioned = False

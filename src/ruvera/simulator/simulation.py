@@ -62,6 +62,7 @@ class SimulationOptions:
     trustee_count: int = DEFAULT_TRUSTEE_COUNT
     seed: int = 0
     has_trustee_key: bool = False
+    server_worker_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,6 +125,7 @@ class Simulation:
                 log_directory=output_directory / "logs",
                 trustee_count=options.trustee_count,
                 has_trustee_key=options.has_trustee_key,
+                worker_count=options.server_worker_count,
             )
             async with (
                 cluster,
@@ -139,6 +141,7 @@ class Simulation:
         """Start servers and workers. If they miss the opening time, repeat with a later one."""
         server_count, worker_count = self._options.server_count, self._worker_count
         client_count = worker_count + len(cluster.trustees)
+        client_count += server_count * self._options.server_worker_count
         startup_s = estimate_startup_s(server_count, client_count, get_core_count()) + self._lead_s
         if self._options.has_trustee_key:
             startup_s += _TRUSTEE_KEY_GENERATION_S

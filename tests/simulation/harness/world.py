@@ -23,7 +23,7 @@ from random import Random
 from typing import Any, Generic, TypeVar
 
 from ruvera.errors import VerificationError
-from ruvera.runtime import MessageT, Operation, Runtime, SnapshotWriter, Storage, Table
+from ruvera.runtime import MessageT, Operation, Runtime, SnapshotWriter, Storage, Table, execute_job
 from ruvera.serialization import Decoder, Record, encode
 from tests.simulation.harness.disk import Disk
 
@@ -138,6 +138,9 @@ class SimulatedRuntime:
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self.schedule(max(delay_s, 0.0) / self.host.clock_rate + TIMER_LATENCY_S, callback)
+
+    def run_job(self, job: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
+        self.schedule(0.0, lambda: on_result(execute_job(job)))
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]

@@ -2,7 +2,8 @@
 
 import logging
 from collections import Counter, defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -20,6 +21,7 @@ from ruvera.election.entries import (
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import read_evidence
+from ruvera.node.evidence.draft_verifier import create_draft_job, verify_draft_currency
 from ruvera.node.evidence.messages import (
     AttestationCopy,
     EvidenceMissing,
@@ -28,9 +30,8 @@ from ruvera.node.evidence.messages import (
     StoreEvidence,
 )
 from ruvera.node.evidence.permits import sign_release_permit
-from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest, verify_draft
+from ruvera.protocol.evidence import VerifiedDraft, compute_draft_digest
 from ruvera.protocol.evidence_table import build_evidence_writes
-from ruvera.protocol.roster import find_join_key
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.runtime import DeleteRange, Put, Table
 
@@ -39,28 +40,14 @@ logger = logging.getLogger(__name__)
 # Both limits apply to each sender, so a malicious one exhausts only its own.
 MAX_OPEN_DRAFT_COUNT = 128  # Of the largest size.
 MAX_DEFERRED_MESSAGE_COUNT = 16
+MAX_WAITING_MESSAGE_COUNT = 4  # For each cluster. A retry repeats all parts.
 PART_OVERHEAD_BYTES = 1024
 
 
 def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -> VerifiedDraft:
     """Verify that `data` is a valid draft of `cluster_id`."""
-    election_key = context.state.election_key
-    if election_key is None:
-        raise VerificationError("a draft arrived before the election key")
-    draft = verify_draft(
-        context.manifest, election_key, data, context.electorate, context.verified_joins
-    )
-    if draft.cluster.cluster_id != cluster_id:
-        raise VerificationError(f"the draft is not for cluster {cluster_id.hex()}")
-    if cluster := context.state.open_clusters.get(cluster_id):
-        # An attestation covers no later amendment, so a recovery could drop that alone.
-        for header in draft.draft.headers:
-            history = context.state.amendments.get_history(header.voter_index)
-            keys = [item.public_key for item in history if item.sequence > cluster.amendment_count]
-            if keys and find_join_key(context.electorate, header) in keys:
-                raise VerificationError(
-                    f"the code of voter {header.voter_index} was issued after the cluster opened"
-                )
+    draft = create_draft_job(context, data)()
+    verify_draft_currency(context, cluster_id, draft)
     return draft
 
 
@@ -79,6 +66,14 @@ def attest_subtotal(context: NodeContext, subtotal: Subtotal, completion_digest:
     digests = (completion_digest, get_prefix_digest(context, subtotal))
     digest = compute_subtotal_digest(context.manifest.digest, subtotal, *digests)
     return context.identity.signing_key.sign(digest)
+
+
+@contextmanager
+def _log_dropped_evidence(sender: int) -> Iterator[None]:
+    try:
+        yield
+    except VerificationError as error:
+        logger.warning("dropped evidence from server %d: %s", sender, error)
 
 
 @dataclass(slots=True)
@@ -109,13 +104,18 @@ class EvidenceStore:
         self._deferred: dict[int, deque[StoreEvidence]] = defaultdict(
             lambda: deque(maxlen=MAX_DEFERRED_MESSAGE_COUNT)
         )
+        # By sender and cluster ID, while a job runs: the messages that follow the job's message.
+        self._waiting: dict[tuple[int, bytes], deque[StoreEvidence]] = {}
         context.runtime.subscribe(StoreEvidence, self._handle_store)
         context.runtime.subscribe(EvidenceRequest, self._handle_request)
         context.machine.subscribe_openings(self._retry_deferred)
         context.machine.subscribe_subtotals(self._handle_subtotals)
         context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterReassigned)
 
-    def _handle_store(self, sender: int, message: StoreEvidence) -> None:
+    def _handle_store(
+        self, sender: int, message: StoreEvidence, draft: _Draft | None = None
+    ) -> None:
+        """Store and answer `message`. After each job it is handled again, with its `draft`."""
         context, cluster_id = self._context, message.cluster_id
         if max(len(message.draft or b""), len(message.completion or b"")) > self._max_part_bytes:
             raise VerificationError(f"a part of the evidence exceeds {self._max_part_bytes} bytes")
@@ -126,17 +126,60 @@ class EvidenceStore:
             # The entry that appoints `sender` may not have reached this server yet.
             self._deferred[sender].append(message)
             return
+        if (waiting := self._waiting.get((sender, cluster_id))) is not None:
+            waiting.append(message)
+            return
         upload = self._uploads.get(cluster_id, {}).get(sender)
-        if upload is not None and message.draft in (None, upload.draft.data):
-            draft = upload.draft
-        elif message.draft is not None:
-            draft = _Draft(message.draft)
-        else:
+        if draft is None:
+            if upload is not None and message.draft in (None, upload.draft.data):
+                draft = upload.draft
+            elif message.draft is not None:
+                draft = _Draft(message.draft)
+            else:
+                return
+        if job := self._create_job(draft, message):
+            self._waiting[sender, cluster_id] = deque(maxlen=MAX_WAITING_MESSAGE_COUNT)
+            context.runtime.run_job(job, partial(self._handle_result, sender, message, draft))
             return
         reply = self._build_reply(draft, message)
         writes = self._record_upload(sender, message, draft, upload)
         submitter = message.submitter if message.submitter in cluster.holders else None
         context.storage.write(writes, partial(self._send_reply, sender, reply, submitter))
+
+    def _create_job(
+        self, draft: _Draft, message: StoreEvidence
+    ) -> Callable[[], VerifiedDraft | Subtotal] | None:
+        """Return the next verification that the reply to `message` needs, if any."""
+        if draft.verified is None:
+            return create_draft_job(self._context, draft.data) if message.should_attest else None
+        completion = message.completion
+        if completion is None or compute_completion_digest(completion) in draft.attestations:
+            return None
+        return partial(draft.verified.verify_completion, completion)
+
+    def _handle_result(
+        self,
+        sender: int,
+        message: StoreEvidence,
+        draft: _Draft,
+        result: VerifiedDraft | Subtotal | VerificationError,
+    ) -> None:
+        context, cluster_id = self._context, message.cluster_id
+        waiting = self._waiting.pop((sender, cluster_id))
+        if not context.replica.is_ready or context.state.get_cluster_end_index(cluster_id):
+            return
+        with _log_dropped_evidence(sender):
+            if isinstance(result, VerificationError):
+                raise result
+            if isinstance(result, VerifiedDraft):
+                verify_draft_currency(context, cluster_id, result)
+                draft.verified = result
+            else:
+                digest = compute_completion_digest(message.completion or b"")
+                draft.attestations = {digest: attest_subtotal(context, result, digest)}
+            self._handle_store(sender, message, draft)
+        for later_message in waiting:
+            self._handle_deferred(sender, later_message)
 
     def _send_reply(self, coordinator: int, reply: EvidenceStored, submitter: int | None) -> None:
         runtime = self._context.runtime
@@ -147,16 +190,11 @@ class EvidenceStore:
     def _build_reply(self, draft: _Draft, message: StoreEvidence) -> EvidenceStored:
         """Return the acknowledgement of `message`, or raise VerificationError."""
         context, cluster_id = self._context, message.cluster_id
-        if message.should_attest and draft.verified is None:
-            draft.verified = verify_cluster_draft(context, cluster_id, draft.data)
         draft_digest = compute_draft_digest(draft.data)
         if message.completion is None:
             permit = sign_release_permit(context, cluster_id, draft.data)
             return EvidenceStored(cluster_id, draft_digest, None, None, permit)
         digest = compute_completion_digest(message.completion)
-        if draft.verified is not None and digest not in draft.attestations:
-            subtotal = draft.verified.verify_completion(message.completion)
-            draft.attestations = {digest: attest_subtotal(context, subtotal, digest)}
         return EvidenceStored(cluster_id, draft_digest, digest, draft.attestations.get(digest))
 
     def _record_upload(
@@ -208,10 +246,8 @@ class EvidenceStore:
                 self._context.runtime.call_later(0, handle_message)
 
     def _handle_deferred(self, sender: int, message: StoreEvidence) -> None:
-        try:
+        with _log_dropped_evidence(sender):
             self._handle_store(sender, message)
-        except VerificationError as error:
-            logger.warning("dropped evidence from server %d: %s", sender, error)
 
     def _end_cluster(self, cluster_id: bytes, committed_digests: tuple[bytes, ...]) -> None:
         """Delete the uploaded parts of `cluster_id` that have none of `committed_digests`."""
