@@ -391,3 +391,15 @@ def test_result_survives_a_lost_a_killed_a_wiped_and_a_restored_trustee(opened):
     opened.confirm_turnout([2])
     opened.ledger.decrypt_total()
     assert opened.ledger.state.counts == (12, 8)
+
+
+def test_roll_that_changed_after_the_start_stops_the_trustee(opened, tmp_path):
+    opened.count_clusters()
+    data = (tmp_path / "roll.bin").read_bytes()
+    (tmp_path / "roll.bin").write_bytes(data[:40] + bytes([data[40] ^ 1]) + data[41:])
+    for trustee in opened.trustees[1:]:
+        trustee.crash()
+    with pytest.raises(ExceptionGroup) as raised:
+        opened.close_election()
+    assert raised.group_contains(InputError, match=r"roll\.bin is damaged")
+    assert not list_releases(opened.servers)

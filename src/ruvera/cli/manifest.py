@@ -32,7 +32,7 @@ from ruvera.election.files import write_new_file
 from ruvera.election.identity import compute_key_fingerprint
 from ruvera.election.manifest import MANIFEST_FILE, MAX_SLOT_COUNT, Manifest, encode_manifest
 from ruvera.election.question import Question, Wording
-from ruvera.election.roll import ROLL_FILE, open_verified_roll
+from ruvera.election.roll import ROLL_FILE, Roll, verify_roll_file
 from ruvera.election.rule_text import describe_choice_limits, describe_majority
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
@@ -113,7 +113,7 @@ def create_manifest(
 def show_manifest(manifest: Manifest) -> None:
     """Print a manifest and its fingerprints, and check the roll beside it."""
     if (get_election_directory() / ROLL_FILE).exists():
-        open_verified_roll(manifest, get_election_directory())
+        verify_roll_file(manifest, Roll.open(get_election_directory()), get_election_directory())
     _print_manifest(manifest)
 
 

@@ -84,6 +84,11 @@ class MerkleTree:
         """Write every level to `stream`, leaves first."""
         stream.writelines(self._levels)
 
+    def has_same_nodes(self, other: "MerkleTree") -> bool:
+        """Return whether `other` has this tree's hashes on every level."""
+        height = self.size.bit_length()
+        return self.size == other.size and [*self._levels[:height]] == [*other._levels[:height]]
+
     def append(self, leaf_hash: bytes) -> None:
         """Add `leaf_hash` at index `size`."""
         self.extend((leaf_hash,))

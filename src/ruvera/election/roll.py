@@ -40,6 +40,7 @@ _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(f">8sII{ELECTION_ID_SIZE}s")
 _BLOCK_HEIGHT = 3
 _BLOCK_SIZE = 1 << _BLOCK_HEIGHT
+_BLOCK_BYTES = _BLOCK_SIZE * PUBLIC_KEY_SIZE
 KEYS_PER_TASK = 5_000
 _MIN_TASKS_PER_PROCESS = 8
 # Further processes cost memory and save little, because the rest of an import is serial.
@@ -59,10 +60,12 @@ class Roll:
                 f"roll of {self.size} voters has {len(data)} bytes, expected {expected_size}"
             )
         self._keys = self.data[_HEADER.size : levels_offset]
-        self._tree = MerkleTree.from_levels(
-            self.data[levels_offset:], _count_blocks(self.size), ROLL_HASH_SIZE
-        )
-        self.root = self._tree.get_root(self._tree.size)
+        self._load_tree(self.data[levels_offset:])
+
+    def _load_tree(self, levels: memoryview) -> None:
+        self._levels = levels
+        self.tree = MerkleTree.from_levels(levels, _count_blocks(self.size), ROLL_HASH_SIZE)
+        self.root = self.tree.get_root(self.tree.size)
 
     @classmethod
     def open(cls, path: Path) -> Self:
@@ -81,9 +84,11 @@ class Roll:
         write_roll(stream, keys, election_id)
         return cls(stream.getvalue())
 
-    def rehash_keys(self) -> "Roll":
-        """Return a roll in memory with this one's keys and ID, and a newly computed tree."""
-        return Roll.from_public_keys(map(self.get_public_key, range(self.size)), self.election_id)
+    def rehash_keys(self) -> MerkleTree:
+        """Return a newly computed tree over the blocks of keys, in 4 bytes of memory a key."""
+        offsets = range(0, len(self._keys), _BLOCK_BYTES)
+        blocks = (bytes(self._keys[offset : offset + _BLOCK_BYTES]) for offset in offsets)
+        return MerkleTree(map(_hash_block, blocks), ROLL_HASH_SIZE)
 
     def write(self, path: Path) -> None:
         """Write the roll to the new file `path`."""
@@ -109,7 +114,7 @@ class Roll:
 
     def _get_subtree_root(self, height: int, node_index: int) -> bytes:
         if height >= _BLOCK_HEIGHT:
-            return self._tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self._tree.size)
+            return self.tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self.tree.size)
         indexes = range(self.size)[node_index << height : (node_index + 1) << height]
         keys = map(self.get_public_key, indexes)
         return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in keys])
@@ -125,14 +130,20 @@ def write_roll(stream: BinaryIO, keys: Iterable[bytes], election_id: bytes) -> N
     stream.seek(_HEADER.size)
 
     def store_block(block: list[bytes]) -> bytes:
-        stream.writelines(block)
-        return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in block])
+        stream.write(data := b"".join(block))
+        return _hash_block(data)
 
     tree = MerkleTree(map(store_block, split_into_batches(keys, _BLOCK_SIZE)), ROLL_HASH_SIZE)
     size = (stream.tell() - _HEADER.size) // PUBLIC_KEY_SIZE
     tree.write_levels(stream)
     stream.seek(0)
     stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size, election_id))
+
+
+def _hash_block(block: bytes) -> bytes:
+    offsets = range(0, len(block), PUBLIC_KEY_SIZE)
+    keys = [block[offset : offset + PUBLIC_KEY_SIZE] for offset in offsets]
+    return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in keys])
 
 
 def compute_roll_file_size(manifest: Manifest) -> int:
@@ -176,30 +187,27 @@ def verify_roll(manifest: Manifest, roll: Roll) -> None:
             f"roll has the election ID {roll.election_id.hex()}, "
             f"expected {manifest.election_id.hex()}"
         )
-    rebuilt_roll = roll.rehash_keys()
-    if rebuilt_roll.root == manifest.roll_root:
-        if rebuilt_roll.data != roll.data:
+    tree, stored_tree = roll.rehash_keys(), roll.tree
+    if (root := tree.get_root(tree.size)) == manifest.roll_root:
+        if not tree.has_same_nodes(stored_tree):
             raise VerificationError("roll has a stored Merkle tree that does not match its keys")
         return
     if roll.root == manifest.roll_root:
-        # The stored tree is the manifest's, so its proofs locate the block of the changed key.
-        for index in range(0, roll.size, _BLOCK_SIZE):
-            proof = roll.prove_membership(index)
-            try:
-                verify_membership(manifest, index, roll.get_public_key(index), proof)
-            except VerificationError as error:
-                last_index = min(index + _BLOCK_SIZE, roll.size) - 1
+        # The stored tree is the manifest's, so its leaves locate the block of the changed key.
+        for block_index in range(tree.size):
+            node = (0, block_index, tree.size)
+            if tree.get_subtree_root(*node) != stored_tree.get_subtree_root(*node):
+                indexes = range(roll.size)[block_index * _BLOCK_SIZE :][:_BLOCK_SIZE]
                 raise VerificationError(
-                    f"roll has a changed key among voters {index} to {last_index}"
-                ) from error
+                    f"roll has a changed key among voters {indexes[0]} to {indexes[-1]}"
+                )
     raise VerificationError(
-        f"roll has the fingerprint {rebuilt_roll.root.hex()}, expected {manifest.roll_root.hex()}"
+        f"roll has the fingerprint {root.hex()}, expected {manifest.roll_root.hex()}"
     )
 
 
-def open_verified_roll(manifest: Manifest, election_directory: Path) -> Roll:
-    """Return the intact roll of `manifest` in `election_directory`, or raise InputError."""
-    roll = Roll.open(election_directory)
+def verify_roll_file(manifest: Manifest, roll: Roll, election_directory: Path) -> None:
+    """Raise InputError unless `roll`, from `election_directory`, is that of `manifest`."""
     if (roll.size, roll.root) != (manifest.roll_size, manifest.roll_root):
         raise InputError(
             f"the roll in {election_directory} has the fingerprint {roll.root.hex()}, "
@@ -211,7 +219,6 @@ def open_verified_roll(manifest: Manifest, election_directory: Path) -> Roll:
         raise InputError(
             f"{election_directory / ROLL_FILE} is damaged ({error}); copy it again from the officer"
         ) from error
-    return roll
 
 
 def compute_process_count(key_count: int) -> int:

@@ -20,7 +20,8 @@ from ruvera.election.identity import (
     validate_server_keys,
 )
 from ruvera.election.manifest import Manifest, load_manifest
-from ruvera.election.roll import Roll, open_verified_roll
+from ruvera.election.roll import Roll
+from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
@@ -79,7 +80,7 @@ class ServerConfiguration:
 
 
 def load_configuration(options: ServerOptions) -> ServerConfiguration:
-    """Read the directories in `options`, or raise InputError. Nothing is written."""
+    """Read the directories in `options`, or raise InputError. Only a cache is written."""
     if options.key_directory.resolve().is_relative_to(options.data_directory.resolve()):
         raise InputError(
             f"key directory {options.key_directory} must be outside data directory "
@@ -87,8 +88,8 @@ def load_configuration(options: ServerOptions) -> ServerConfiguration:
         )
     manifest = load_manifest(options.election_directory)
     validate_server_keys(manifest)
-    roll = open_verified_roll(manifest, options.election_directory)
     identity = load_identity(options.key_directory)
+    roll = open_verified_roll(manifest, options.election_directory, options.key_directory)
     check_election_id(options.key_directory, manifest)
     return ServerConfiguration(manifest, roll, identity, find_server_index(manifest, identity))
 

@@ -20,6 +20,7 @@ from ruvera.crypto.group import Point
 from ruvera.election import trustee_key_entries as key_entries
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.election.roll import Roll, verify_roll_file
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
@@ -41,7 +42,7 @@ POLL_INTERVAL_S = 0.25
 
 
 class KeyEnvironment(NamedTuple):
-    """`roll_path` is the verified roll. `get_wall_time_s` is the trustee's own clock."""
+    """`roll_path` is the election directory. `get_wall_time_s` is the trustee's own clock."""
 
     record_file: KeyRecordFile
     roll_path: Path
@@ -187,9 +188,12 @@ class KeyHolder:
     async def _verify_evidence(self, ledger: LedgerCopy) -> bool:
         """Verify every subtotal. Return False if a recovery replaces `ledger` meanwhile."""
         ballot_count, verified_count = ledger.state.ballot_count, 0
-        amendments = AmendmentLog(self._context.manifest)
+        manifest, roll_path = self._context.manifest, self._environment.roll_path
+        # The worker processes map the file again, and it may have changed since the start.
+        verify_roll_file(manifest, Roll.open(roll_path), roll_path)
+        amendments = AmendmentLog(manifest)
         items = self._iterate_evidence(ledger, amendments)
-        batches = verify_all_evidence(amendments, self._environment.roll_path, items, ballot_count)
+        batches = verify_all_evidence(amendments, roll_path, items, ballot_count)
         with closing(batches):
             for batch_ballot_count in batches:
                 verified_count += batch_ballot_count

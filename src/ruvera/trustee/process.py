@@ -15,7 +15,7 @@ import msgspec
 from ruvera.api.trustee_messages import create_token
 from ruvera.election.files import encode_json_document, read_bounded_file, replace_file
 from ruvera.election.manifest import Manifest
-from ruvera.election.roll import open_verified_roll
+from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.runtime import Storage
 from ruvera.trustee.http_network import HttpNetwork, open_http_network
@@ -102,7 +102,7 @@ def run_trustee_process(
     """Run the trustee of `key_directory`. `storage_context` opens `data_directory`."""
     identity = load_trustee_keys(key_directory)
     index = find_trustee_index(manifest, identity)
-    roll = open_verified_roll(manifest, election_directory)
+    roll = open_verified_roll(manifest, election_directory, key_directory)
     tokens = {
         server.name: create_token(manifest, server, index, identity.signing_key)
         for server in manifest.servers
