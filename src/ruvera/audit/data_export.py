@@ -5,17 +5,16 @@ those that the best checkpoint does not cover go to UNCONFIRMED_DIRECTORY, one s
 branch. Only a decryption that the ledger holds gives a result.
 """
 
+from bisect import bisect_left
 from contextlib import suppress
-from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
 from ruvera.audit.election_format import ElectionFormat
+from ruvera.audit.ledger_spool import LedgerSpool
 from ruvera.consensus.store import LedgerStore
-from ruvera.crypto.merkle import MerkleTree
-from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import decode_verdict
 from ruvera.election.files import (
     create_directory,
@@ -42,39 +41,47 @@ class ExportSummary(NamedTuple):
     lost_count: int
 
 
-class _Branch:
-    """A log of (payload, verdict) pairs."""
+def _extends(branch: LedgerSpool, other: LedgerSpool) -> bool:
+    return branch.has_prefix(other.size, other.tree.get_root(other.size))
 
-    def __init__(self, entries: list[tuple[bytes, bytes]]) -> None:
-        self.entries = entries
-        self._tree = MerkleTree(hash_ledger_leaf(*entry) for entry in entries)
 
-    def has_prefix(self, size: int, root: bytes) -> bool:
-        return size <= len(self.entries) and self._tree.get_root(size) == root
+def _count_shared_entries(branch: LedgerSpool, other: LedgerSpool, max_count: int) -> int:
+    def is_different(size: int) -> bool:
+        return not branch.has_prefix(size, other.tree.get_root(size))
 
-    def extends(self, other: "_Branch") -> bool:
-        return self.entries[: len(other.entries)] == other.entries
+    return bisect_left(range(1, max_count + 1), True, key=is_different)
 
 
 class DataExport:
     """The logs and the certificates of the storages that were added."""
 
-    def __init__(self, election_format: ElectionFormat, manifest: Manifest) -> None:
+    def __init__(
+        self, election_format: ElectionFormat, manifest: Manifest, spool_directory: Path
+    ) -> None:
+        self._spool_directory = spool_directory
+        self._open_spools: list[LedgerSpool] = []
         self._format, self._manifest = election_format, manifest
         self._storages: list[Storage] = []
         # None is a prefix of another.
-        self._branches: list[_Branch] = []
+        self._branches: list[LedgerSpool] = []
         self._checkpoints: set[Any] = set()
 
     def add_storage(self, storage: Storage) -> None:
         """Read `storage`, which must stay open until the record is written."""
         store, proofs = LedgerStore(storage), self._format.read_stored_proofs(storage)
-        entries: list[tuple[bytes, bytes]] = []
-        while records := store.read_records(len(entries), _RECORDS_PER_READ):
-            entries += [(record.payload, record.verdict) for record in records]
-        self._add_branch(_Branch(entries))
-        if replaced := [(record.payload, record.verdict) for record in proofs.replaced_records]:
-            self._add_branch(_Branch(entries[: proofs.lock_size - len(replaced)] + replaced))
+        branch = self._create_branch()
+        while records := store.read_records(branch.size, _RECORDS_PER_READ):
+            for record in records:
+                branch.append_entry(record.payload, record.verdict)
+        self._add_branch(branch)
+        if replaced := proofs.replaced_records:
+            locked_branch = self._create_branch()
+            for pair in branch.iterate_entries(0, proofs.lock_size - len(replaced)):
+                locked_branch.append_entry(*pair)
+            for record in replaced:
+                locked_branch.append_entry(record.payload, record.verdict)
+            self._add_branch(locked_branch)
+        self._close_unused_spools()
         for checkpoint in set(filter(None, proofs.checkpoints)) - self._checkpoints:
             with suppress(VerificationError):
                 self._format.verify_checkpoint(self._manifest, checkpoint)
@@ -99,55 +106,71 @@ class DataExport:
         checkpoint, confirmed = self._select_checkpoint()
         if checkpoint is not None:
             write_new_file(directory / CHECKPOINT_FILE, encode_json_document(checkpoint))
-        lost_count, unconfirmed_count = self._write_entries(confirmed, 0, directory), 0
-        branches = [branch for branch in self._branches if branch.entries != confirmed]
-        for number, branch in enumerate(branches, 1):
-            pairs = zip(branch.entries, confirmed, strict=False)
-            first_index = sum(1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
+        size = 0 if checkpoint is None else checkpoint.size
+        lost_count, unconfirmed_count = self._write_entries(confirmed, 0, size, directory), 0
+        branches = [item for item in self._branches if item is not confirmed or item.size > size]
+        for number, branch in enumerate(filter(lambda item: item.size, branches), 1):
+            first_index = _count_shared_entries(branch, confirmed, size)
             branch_directory = directory / UNCONFIRMED_DIRECTORY / str(number)
             create_directory(branch_directory)
-            self._write_entries(branch.entries, first_index, branch_directory)
-            unconfirmed_count += len(branch.entries) - first_index
-        return ExportSummary(len(confirmed), unconfirmed_count, lost_count)
+            self._write_entries(branch, first_index, branch.size, branch_directory)
+            unconfirmed_count += branch.size - first_index
+        return ExportSummary(size, unconfirmed_count, lost_count)
 
-    def _add_branch(self, branch: _Branch) -> None:
-        if not any(other.extends(branch) for other in self._branches):
-            self._branches = [other for other in self._branches if not branch.extends(other)]
+    def close(self) -> None:
+        """Delete the temporary files."""
+        self._branches = []
+        self._close_unused_spools()
+
+    def _create_branch(self) -> LedgerSpool:
+        self._open_spools.append(LedgerSpool(self._spool_directory))
+        return self._open_spools[-1]
+
+    def _close_unused_spools(self) -> None:
+        for spool in self._open_spools:
+            if spool not in self._branches:
+                spool.close()
+        self._open_spools = list(self._branches)
+
+    def _add_branch(self, branch: LedgerSpool) -> None:
+        if not any(_extends(other, branch) for other in self._branches):
+            self._branches = [other for other in self._branches if not _extends(branch, other)]
             self._branches.append(branch)
 
-    def _find_branch(self, checkpoint: Any) -> _Branch | None:
+    def _find_branch(self, checkpoint: Any) -> LedgerSpool | None:
         matches = (
             item for item in self._branches if item.has_prefix(checkpoint.size, checkpoint.root)
         )
         return next(matches, None)
 
-    def _select_checkpoint(self) -> tuple[Any, list[tuple[bytes, bytes]]]:
-        """Return the largest checkpoint that is or extends the latest term's, and its entries.
+    def _select_checkpoint(self) -> tuple[Any, LedgerSpool]:
+        """Return the largest checkpoint that is or extends the latest term's, and its branch.
 
         A later term contradicts an earlier commit only after a recovery, which supersedes it.
         """
         selected: Any = None
-        entries: list[tuple[bytes, bytes]] = []
+        selected_branch = self._create_branch()
         for checkpoint in sorted(
             self._checkpoints, key=lambda item: (item.term, item.size), reverse=True
         ):
             branch = self._find_branch(checkpoint)
-            if branch is None or checkpoint.size <= len(entries):
+            if branch is None or checkpoint.size <= (0 if selected is None else selected.size):
                 continue
             if selected is None or branch.has_prefix(selected.size, selected.root):
-                selected, entries = checkpoint, branch.entries[: checkpoint.size]
-        return selected, entries
+                selected, selected_branch = checkpoint, branch
+        return selected, selected_branch
 
     def _write_entries(
-        self, entries: list[tuple[bytes, bytes]], first_index: int, directory: Path
+        self, branch: LedgerSpool, first_index: int, end_index: int, directory: Path
     ) -> int:
-        """Write the ledger and the evidence from `first_index` on. Return the count without any."""
+        """Write the ledger and the evidence of those entries. Return the count without any."""
         encoder, lost_count = msgspec.json.Encoder(), 0
         with (
             create_file(directory / LEDGER_FILE) as ledger,
             create_file(directory / EVIDENCE_FILE) as evidence,
         ):
-            for index, (payload, verdict) in enumerate(entries[first_index:], first_index):
+            entries = branch.iterate_entries(first_index, end_index)
+            for index, (payload, verdict) in enumerate(entries, first_index):
                 ledger.write(
                     encoder.encode_lines([self._format.build_ledger_line(index, payload, verdict)])
                 )

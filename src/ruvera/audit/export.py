@@ -5,7 +5,7 @@ import logging
 import time
 from collections import Counter
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
-from contextlib import AsyncExitStack, ExitStack, aclosing, suppress
+from contextlib import AsyncExitStack, ExitStack, aclosing, closing, suppress
 from itertools import cycle
 from math import inf
 from pathlib import Path
@@ -13,12 +13,12 @@ from tempfile import NamedTemporaryFile
 from typing import TypeVar
 
 from ruvera.api.responses import CANCELLED_CODE
+from ruvera.audit.ledger_spool import LedgerSpool
 from ruvera.audit.lost_evidence import verify_declared_loss
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
 from ruvera.crypto.group import POINT_SIZE
-from ruvera.crypto.merkle import MerkleTree
-from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf
+from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import (
     DecryptionShared,
@@ -27,14 +27,15 @@ from ruvera.election.entries import (
     try_decode_entry,
 )
 from ruvera.election.files import create_file, stage_directory
+from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.election.record import MissingEvidenceTimeout, RecordChunk, generate_record
 from ruvera.election.result import Tally
-from ruvera.election.roll import Roll, compute_roll_file_size
+from ruvera.election.roll import Roll, compute_roll_file_size, verify_roll
 from ruvera.election.trustee_key_entries import TrusteeDecryptionShared
 from ruvera.errors import InputError, VerificationError
 from ruvera.net.concurrency_limit import ConcurrencyLimit
-from ruvera.protocol.sizes import count_clusters_within
+from ruvera.protocol.sizes import compute_max_evidence_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -83,13 +84,16 @@ async def export_record(
         tally, checkpoint = await _call_with_retries(
             lambda: _fetch_final_state(clients[0], include_result), _INITIAL_RETRY_COUNT
         )
-        source = _ApiSource(manifest, clients)
+        ledger = exit_stack.enter_context(closing(LedgerSpool(directory)))
+        source = _ApiSource(manifest, clients, ledger)
         roll = await source.download_roll(manifest, directory)
         await source.download_ledger(checkpoint)
         while include_result and not source.has_final_entries():
             checkpoint = await source.fetch_later_checkpoint()
             await source.download_ledger(checkpoint)
-        buffered_count = count_clusters_within(manifest, _MAX_BUFFERED_BYTES)
+        buffered_count = _MAX_BUFFERED_BYTES // compute_max_evidence_bytes(
+            manifest, MAX_CLUSTER_SIZE
+        )
         chunks = generate_record(manifest, roll, checkpoint, tally, source, buffered_count)
         await write_record(chunks, directory)
         verify_declared_loss(
@@ -114,12 +118,14 @@ async def write_record(chunks: AsyncGenerator[RecordChunk, None], directory: Pat
 class _ApiSource:
     """A RecordSource over the HTTP API. An interrupted download resumes; a false one restarts."""
 
-    def __init__(self, manifest: Manifest, clients: Sequence[ApiClient]) -> None:
+    def __init__(
+        self, manifest: Manifest, clients: Sequence[ApiClient], ledger: LedgerSpool
+    ) -> None:
         self._manifest = manifest
         self.subtotals_without_evidence: list[SubtotalCommitted] = []
         self.silent_servers: set[int] = set()
         self._clients = cycle(clients)
-        self._entries: list[tuple[bytes, bytes]] = []
+        self._ledger = ledger
         self._evidence_timeout = MissingEvidenceTimeout()
         self._request_limit = ConcurrencyLimit(_MAX_EVIDENCE_REQUESTS)
         self._request_count = 0
@@ -136,54 +142,50 @@ class _ApiSource:
                 while part_size := min(_ROLL_PART_BYTES, file_size - stream.tell()):
                     stream.write(await client.get_roll_part(stream.tell(), part_size))
                 stream.flush()
-                with suppress(InputError):
-                    roll = Roll.open(Path(stream.name)).rehash_keys()
-                    if (roll.size, roll.root) == (manifest.roll_size, manifest.roll_root):
-                        return roll
+                with suppress(InputError, VerificationError):
+                    verify_roll(manifest, roll := Roll.open(Path(stream.name)))
+                    return roll
                 stream.seek(0)
                 raise VerificationError("the downloaded roll is not the one in the manifest")
 
             return await self._fetch_part(resume_download)
 
     async def download_ledger(self, checkpoint: Checkpoint) -> None:
-        entries = self._entries
+        ledger = self._ledger
         # At most every second entry is a subtotal, with two points for each slot.
         entry_bytes = _LEDGER_BYTES_PER_ENTRY + POINT_SIZE * self._manifest.slot_count
         max_bytes = _BASE_LEDGER_BYTES + entry_bytes * checkpoint.size
 
         async def resume_download(client: ApiClient) -> None:
             nonlocal max_bytes
-            total_bytes = sum(len(payload) + len(verdict) for payload, verdict in entries)
             due_s = time.monotonic() + _MIN_RATE_WINDOW_S
-            async for entry in client.iterate_ledger(len(entries)):
-                entries.append((entry.payload, entry.verdict))
+            async for entry in client.iterate_ledger(ledger.size):
+                ledger.append_entry(entry.payload, entry.verdict)
                 entry_bytes = len(entry.payload) + len(entry.verdict)
-                total_bytes += entry_bytes
-                if total_bytes > max_bytes:
+                if (total_bytes := ledger.byte_count) > max_bytes:
                     max_bytes *= 2
-                    entries.clear()
+                    ledger.truncate(0)
                     raise VerificationError(f"the downloaded ledger has over {total_bytes} bytes")
-                if len(entries) == checkpoint.size:
+                if ledger.size == checkpoint.size:
                     break
                 due_s += entry_bytes / _MIN_LEDGER_BYTES_PER_S
                 if time.monotonic() > due_s:
                     client.shuffle_servers()
                     due_s = time.monotonic() + _MIN_RATE_WINDOW_S
             else:
-                raise VerificationError(f"the server has not sent ledger entry {len(entries)}")
-            tree = MerkleTree(hash_ledger_leaf(*pair) for pair in entries)
-            if tree.get_root(checkpoint.size) != checkpoint.root:
-                entries.clear()
+                raise VerificationError(f"the server has not sent ledger entry {ledger.size}")
+            if not ledger.has_prefix(checkpoint.size, checkpoint.root):
+                ledger.truncate(0)
                 raise VerificationError("the downloaded ledger does not match its checkpoint")
 
-        if checkpoint.size > len(entries):
+        if checkpoint.size > ledger.size:
             await self._fetch_part(resume_download)
 
     def has_final_entries(self) -> bool:
         """Return whether the downloaded ledger has the decryption or the cancellation."""
         counts = Counter(
             type(try_decode_entry(payload))
-            for payload, verdict in self._entries
+            for payload, verdict in self._ledger.iterate_entries(0, self._ledger.size)
             if decode_verdict(verdict).is_accepted
         )
         is_decrypted = (
@@ -195,7 +197,7 @@ class _ApiSource:
     async def fetch_later_checkpoint(self) -> Checkpoint:
         async def request_checkpoint(client: ApiClient) -> Checkpoint:
             checkpoint = await client.get_checkpoint()
-            if checkpoint.size <= len(self._entries):
+            if checkpoint.size <= self._ledger.size:
                 raise VerificationError(
                     f"the checkpoint of size {checkpoint.size} does not cover the result"
                 )
@@ -204,7 +206,7 @@ class _ApiSource:
         return await self._fetch_part(request_checkpoint)
 
     async def read_entries(self, first_index: int, limit: int) -> list[tuple[bytes, bytes]]:
-        return self._entries[first_index : first_index + limit]
+        return list(self._ledger.iterate_entries(first_index, first_index + limit))
 
     async def fetch_evidence(self, entry: SubtotalCommitted) -> bytes:
         async def request_evidence(client: ApiClient) -> bytes:

@@ -36,10 +36,11 @@ def export_data_directories(
     if any(output_directory.resolve().is_relative_to(path.resolve()) for path in data_directories):
         raise InputError("--output must be outside the data directories")
     roll = election_format.open_roll(get_election_directory())
-    export, result = DataExport(election_format, manifest), None
+    result = None
     storage_class = ArchivedStorage if is_archived(manifest) else BlockingStorage
     interrupt_on_termination()
     with stage_directory(output_directory) as directory, ExitStack() as stack:
+        export = stack.enter_context(closing(DataExport(election_format, manifest, directory)))
         for path in data_directories:
             copy_path = Path(stack.enter_context(TemporaryDirectory(dir=directory)))
             _copy_database(path, copy_path)

@@ -11,7 +11,7 @@ from ruvera.election.amendments import Amended, AmendmentLog
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.manifest import decode_manifest, encode_manifest
-from ruvera.election.parallel import map_in_processes, split_into_batches
+from ruvera.election.parallel import map_in_processes
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
 from ruvera.protocol.evidence import (
@@ -24,6 +24,8 @@ from ruvera.protocol.evidence import (
 # A worker process starts in about the time that this many ballots take to verify.
 MIN_BALLOTS_PER_PROCESS = 500
 _SUBTOTALS_PER_TASK = 16
+# A set has the evidence of up to 50 clusters, and several tasks wait for each process.
+_EVIDENCE_BYTES_PER_TASK = 2**20
 _decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)
 
 
@@ -44,10 +46,23 @@ def verify_all_evidence(
     `ballot_count`, an estimate of the total, determines the number of processes.
     When `items` yields a subtotal, `log` must hold exactly the amendments that precede it.
     """
-    tasks = ((item, _select_amendments(log, item)) for item in items)
-    batches = split_into_batches(tasks, _SUBTOTALS_PER_TASK)
+    batches = _generate_batches(log, items)
     verify_batch = partial(_verify_batch, encode_manifest(log.manifest), roll_path)
     return map_in_processes(verify_batch, batches, ballot_count // MIN_BALLOTS_PER_PROCESS)
+
+
+def _generate_batches(
+    log: AmendmentLog, items: Iterator[SubtotalEvidence]
+) -> Iterator[list[tuple[SubtotalEvidence, list[Amended]]]]:
+    batch, byte_count = [], 0
+    for item in items:
+        batch.append((item, _select_amendments(log, item)))
+        byte_count += len(item.evidence)
+        if len(batch) == _SUBTOTALS_PER_TASK or byte_count >= _EVIDENCE_BYTES_PER_TASK:
+            yield batch
+            batch, byte_count = [], 0
+    if batch:
+        yield batch
 
 
 def _select_amendments(log: AmendmentLog, item: SubtotalEvidence) -> list[Amended]:
