@@ -71,7 +71,7 @@ class MaliciousServer:
         self._runtime.false_verdict = encode_verdict(Verdict(entries.Rejection.MALFORMED))
         self.server_index, self.rng = runtime.server_index, runtime.rng
         self.get_monotonic_s, self.call_later = runtime.get_monotonic_s, runtime.call_later
-        self.get_wall_time_s = runtime.get_wall_time_s
+        self.get_wall_time_s, self.run_job = runtime.get_wall_time_s, runtime.run_job
         self._rng = Random(runtime.rng.getrandbits(64))
         self._message_types: list[type] = []
         self._withheld: set[tuple[type, int]] = set()
