@@ -20,6 +20,8 @@ A restored set replaces its members' newer deposits, since either ballot can be 
 is deposited, and learns from the receipt that the earlier one counted. The alternative counts neither. To make that rare, the entry is accepted while
 voting awaits the officer, before anyone can deposit again.
 
+The entry is unsigned, so any server can restore a set that no trustee confirmed. A [review](../reviews/rounds-sets-and-key-part.md) therefore added one obstacle: a newer deposit with `t` exclusive checks.
+
 A trustee who had not seen the set must verify its public parts to confirm it. Servers accepted those from other trustees, but did not pass them on. Now they do.
 
 ## The model

@@ -3,16 +3,22 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.amendments import AmendmentKind
+from ruvera.election.amendments import AmendmentKind, AmendmentRejection
 from ruvera.election.deposit_proof import verify_deposit_proof
 from ruvera.election.entries import Rejection
 from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
 from ruvera.serialization import encode
+from tests.support.amendments import sign_next_amendment
+from tests.support.decisions import create_marks
 from tests.support.deposit_ledgers import (
     DepositLedgerBuilder,
     create_restoration,
     open_deposit_ledger,
 )
+
+
+class LostAmendmentError(Exception):
+    """The ledger rejects an amendment that a recovery has dropped."""
 
 
 @pytest.fixture
@@ -49,6 +55,20 @@ def test_restored_set_has_its_first_id_and_replaces_newer_deposits(dropped, ledg
     assert ledger.commit_set(restored_set).is_accepted
     assert ledger.append_entry(create_restoration(dropped)).rejection == Rejection.VOTER_NOT_FREE
     assert ledger.state.deposits.list_uncounted() == [(10, "waiting")]
+
+
+@pytest.mark.parametrize(
+    ("voter", "trustee_count", "rejection"),
+    [(9, 3, Rejection.VOTER_NOT_FREE), (9, 2, None), (10, 3, None)],
+    ids=["threshold", "below_threshold", "no_member"],
+)
+def test_newer_deposit_with_a_threshold_of_exclusive_checks_is_not_replaced(
+    dropped, ledger, voter, trustee_count, rejection
+):
+    ledger.record_deposits([voter])
+    for trustee in range(trustee_count):
+        ledger.append_entry(ledger.create_honest_checks(trustee))
+    assert ledger.append_entry(create_restoration(dropped)).rejection == rejection
 
 
 def test_opening_and_restoration_have_lines_in_the_record(dropped, ledger):
@@ -107,6 +127,27 @@ def expose_voter(ledger):
 def test_set_is_not_restored_after_a_change(dropped, ledger, change_ledger, rejection):
     change_ledger(ledger)
     assert ledger.append_entry(create_restoration(dropped)).rejection == rejection
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostAmendmentError, reason="a restoration does not wait for the officer"
+)
+@pytest.mark.parametrize("is_postal", [False, True])
+def test_amendment_of_a_dropped_member_survives_a_second_recovery(dropped, ledger, is_postal):
+    amendment = (
+        create_marks(ledger.state, [9, *range(50, 100)])
+        if is_postal
+        else sign_next_amendment(ledger.state.amendments, AmendmentKind.REVOKE, voter_index=9)
+    )
+    second_branch = DepositLedgerBuilder(ledger.election, ledger.log)
+    assert ledger.append_entry(amendment).is_accepted
+    assert second_branch.append_recovery(range(ledger.manifest.quorum)).is_accepted
+    assert second_branch.state.is_voting_paused
+    second_branch.append_entry(create_restoration(dropped))
+    verdict = second_branch.append_entry(amendment)
+    if verdict.rejection == AmendmentRejection.VOTER_DEPOSITED:
+        raise LostAmendmentError
+    assert verdict.is_accepted
 
 
 def test_abandonment_first_drops_only_the_deposit_that_blocks_the_last_set():

@@ -7,11 +7,16 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_entries import SetConfirmed, SetRestored
 from ruvera.election.entries import SubtotalCommitted, encode_entry
 from ruvera.ledger.deposits import UncountedReason
+from ruvera.serialization import encode
 from tests.simulation.harness.observers import list_entries
 from tests.support.amendments import sign_next_amendment
 from tests.support.ledgers import create_resumption
 
 YES, NO = 0, 1
+
+
+class ReplacedBallotsError(Exception):
+    """The result has the ballots of a dropped set instead of the later deposits."""
 
 
 @pytest.fixture
@@ -51,6 +56,13 @@ def recover_from_snapshots(election, snapshots):
     if state.is_voting_paused:
         nodes[0].context.replica.submit(encode_entry(create_resumption(state)))
         election.wait_until(lambda: not election.get_state().is_voting_paused, 10, "resumption")
+
+
+def discard_unconfirmed_set(monitor, set_id):
+    """Remove a dropped set from `monitor`. Without a confirmation, its sum was never released."""
+    assert all(confirmed_id != set_id for confirmed_id, _ in monitor._confirmations)
+    for voter in monitor.sets.pop(set_id).voter_indexes:
+        del monitor._sets_by_voter[voter]
 
 
 def wait_for_counts(election, trustees):
@@ -127,3 +139,42 @@ def test_limit_set_cannot_return_once_a_member_has_another_code(election):
     assert not list_entries(election, SetRestored)
     reasons = {item.reason for item in election.get_state().deposits.list_uncounted()}
     assert reasons == {UncountedReason.WAITING}
+
+
+UNCHECKED_DEPOSITS_BUG = pytest.mark.xfail(
+    strict=True, raises=ReplacedBallotsError, reason="any server can restore an unconfirmed set"
+)
+
+
+@pytest.mark.parametrize("is_checked", [True, pytest.param(False, marks=UNCHECKED_DEPOSITS_BUG)])
+def test_server_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is_checked):
+    snapshots = create_snapshots(election)
+    devices = add_depositors(election, 12)
+    election.world.run_for(3)
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_until(lambda: election.get_state().deposits.open_sets, 30, "set")
+    election.world.run_for(1)
+    (open_set,) = election.get_state().deposits.open_sets.values()
+    opening = election.list_honest_nodes()[0].context.replica.prove_entry(open_set.opened_index)
+    summaries = tuple(deposit.summary for deposit in open_set.members)
+    restoration = SetRestored(encode(opening), open_set.recovery_digest, summaries)
+    recover_from_snapshots(election, snapshots)
+    discard_unconfirmed_set(election.deposits, open_set.set_id)
+    election.schedule_close(600)
+    for trustee in election.trustees[: 3 * is_checked]:
+        trustee.start()
+    later_devices = election.add_leaving_devices(3, choice=NO)
+    for device in devices[:9]:
+        voter_index = device.row.voter_index
+        later_devices += election.add_leaving_devices(1, voter_index=voter_index, choice=NO)
+    election.wait_for_devices(later_devices)
+    election.world.run_for(5)
+    assert len(election.get_state().deposits.pending) == 12
+    election.list_honest_nodes()[0].context.replica.submit(encode_entry(restoration))
+    election.world.run_for(1)
+    wait_for_counts(election, election.trustees[3 * is_checked :])
+    state = election.get_state()
+    if (state.counts, state.deposits.uncounted_count) == ((12, 0), 3):
+        raise ReplacedBallotsError
+    assert state.counts == (0, 12)

@@ -25,6 +25,7 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.receipt import verify_proven_entry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.deposits import OpenSet, list_checks
+from ruvera.ledger.pending_deposits import Check
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
@@ -115,7 +116,7 @@ def judge_set_restored(state: ElectionState, entry: SetRestored) -> Verdict:
 
 
 def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejection | None:
-    """Return why `state` cannot have the set of `entry`. Pending deposits are no obstacle."""
+    """Return why `state` cannot have the set of `entry`, if it cannot."""
     deposits, amendments = state.deposits, state.amendments
     if state.is_online_total_final or deposits.is_abandoned:
         return Rejection.WRONG_PHASE
@@ -126,10 +127,25 @@ def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejec
             or item.granted_key != amendments.get_granted_key(voter)
             or not state.is_free(voter)
             or deposits.get_set_id(voter) is not None
+            or _has_other_checked_deposit(state, item)
         ):
             return Rejection.VOTER_NOT_FREE
     exclusive_count = deposits.count_exclusive(entry.deposits)
     return Rejection.SET_TOO_SMALL if exclusive_count < MIN_SET_SIZE else None
+
+
+def _has_other_checked_deposit(state: ElectionState, member: DepositSummary) -> bool:
+    """Return whether `t` trustees have checked another deposit of the voter as exclusive.
+
+    No honest trustee that confirmed a set of the voter does so. The set then lacked `t`
+    confirmations, so its sum was never released, and the newer deposit can count.
+    """
+    deposit = state.deposits.get_pending_deposit(member.voter_index)
+    if deposit is None or deposit.digest == member.digest:
+        return False
+    manifest, pending = state.manifest, state.deposits.pending
+    checks = [pending.get_check(deposit.number, index) for index in range(manifest.trustee_count)]
+    return checks.count(Check.EXCLUSIVE) >= manifest.trustee_threshold
 
 
 def _hash_members(
