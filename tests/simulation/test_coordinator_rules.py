@@ -149,7 +149,12 @@ def test_server_that_claims_every_member_cannot_disturb_the_cluster(election, fr
 def test_clustermates_of_an_invalid_ballot_that_a_gateway_passed_on_are_counted(
     election, monkeypatch
 ):
-    monkeypatch.setattr("ruvera.node.gateway.admission.verify_new_join", lambda *_: None)
+    monkeypatch.setattr(
+        "ruvera.node.gateway.cast_scheduler.verify_join",
+        lambda context, _join, on_verified: context.runtime.call_later(
+            0, lambda: on_verified(True)
+        ),
+    )
     election.add_devices(1, behavior="invalid_ballot")
     assert_counted(election, election.add_devices(20), timeout_s=20)
     assert list_entries(election, ClusterAborted) and election.list_exposed_voters() == []

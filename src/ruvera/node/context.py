@@ -1,5 +1,6 @@
 """The dependencies that every service of a tally server shares."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from ruvera.consensus.replica import Replica
@@ -52,6 +53,10 @@ class NodeContext:
     def may_count_ballots(self) -> bool:
         """Whether the ledger cannot have lost the revocation of an open cluster's member."""
         return not self.state.is_voting_paused and not self.state.is_officer_waived
+
+    def select_verified_joins(self, joins: Iterable[Join]) -> dict[Join, Point]:
+        """Return the part of `verified_joins` that a job for `joins` needs."""
+        return {join: point for join in joins if (point := self.verified_joins.get(join))}
 
     def read_subtotal_entry(self, ledger_index: int | None) -> SubtotalCommitted | None:
         """Return the entry at `ledger_index` if it is a committed and accepted subtotal."""

@@ -150,6 +150,20 @@ def verify_public_deposit(
     return VerifiedDeposit(public, digest, commitments)
 
 
+def verify_public_deposits(
+    manifest: Manifest,
+    election_key: Point,
+    publics: Sequence[PublicDeposit],
+    voter_keys: Sequence[bytes],
+    verified_joins: Mapping[Join, Point],
+) -> list[VerifiedDeposit]:
+    """Run `verify_public_deposit` for each of `publics`, with its item of `voter_keys`."""
+    return [
+        verify_public_deposit(manifest, election_key, public, voter_key, verified_joins)
+        for public, voter_key in zip(publics, voter_keys, strict=True)
+    ]
+
+
 def verify_deposit(
     manifest: Manifest,
     election_key: Point,

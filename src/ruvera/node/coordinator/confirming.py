@@ -36,6 +36,7 @@ class Confirming(RoundStage):
         self._draft = deals.build_draft(positions)
         self._confirmations = ConfirmationCollector(deals.cluster, positions)
         self._complainers: set[int] = set()
+        self._is_draft_verified = False
         self._quorum = compute_confirmation_quorum(deals.cluster.size)
         self._replication = cluster_round.replication = EvidenceReplication(
             context, cluster_round.placement, cluster_round.cluster_id, encode(self._draft), holders
@@ -89,13 +90,17 @@ class Confirming(RoundStage):
         )
 
     def _verify_draft(self) -> None:
-        try:
-            _ = self._replication.verified_draft
-        except VerificationError:
-            if self.round.stage is self:  # A gateway has passed on an invalid ballot.
-                self.round.enter_stage(Dissolving(self.round))
+        self._replication.start_verification(self._handle_verdict)
+
+    def _handle_verdict(self, is_valid: bool) -> None:
+        if self.round.stage is not self:
+            return
+        self._is_draft_verified = is_valid
+        if is_valid:
+            self.advance()
+        else:  # A gateway has passed on an invalid ballot.
+            self.round.enter_stage(Dissolving(self.round))
 
     def _certify_set(self) -> None:
-        self._verify_draft()
-        if self.round.stage is self:
+        if self._is_draft_verified:
             self.round.enter_stage(Certifying(self.round, self._replication, self._confirmations))

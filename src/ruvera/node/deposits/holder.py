@@ -1,5 +1,6 @@
 """A holder's side of deposits: it verifies, stores and attests what a gateway sends."""
 
+import logging
 from collections import defaultdict
 from functools import partial
 from math import ceil
@@ -12,10 +13,13 @@ from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
-from ruvera.node.deposits.verification import get_election_key, summarize_deposit
+from ruvera.node.deposits.verification import build_summary, create_deposits_job, get_election_key
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.timing import CAST_DEADLINE_S, PEER_TIMEOUT_S
+from ruvera.protocol.deposit import VerifiedDeposit, verify_deposit_shares
 from ruvera.protocol.frames import Deposit
+
+logger = logging.getLogger(__name__)
 
 BATCH_INTERVAL_S = PEER_TIMEOUT_S / 4
 # An attested deposit is kept until the result, since its entry may commit at any time. So each
@@ -39,6 +43,8 @@ class DepositHolder:
         self._max_batch_size = compute_max_batch_size(context.manifest)
         # By sender: when each unrecorded deposit arrived, by its digest, oldest first.
         self._arrival_times_s: defaultdict[int, dict[bytes, float]] = defaultdict(dict)
+        # By sender. A repetition of such a message needs no second job.
+        self._verifying: set[tuple[int, StoreDeposits]] = set()
         context.runtime.subscribe(StoreDeposits, self._handle_store)
         context.machine.subscribe(self._handle_entry, DepositsRecorded)
 
@@ -51,10 +57,34 @@ class DepositHolder:
             )
         # The entry that ends the grace can be late, and the sender may ignore the deadline.
         is_late = context.state.grace_ended_index is not None or self._clock.has_grace_expired()
-        if not context.replica.is_ready or is_late:
+        if not context.replica.is_ready or is_late or (sender, message) in self._verifying:
             return
         self._verify_quota(sender)
-        summaries = [summarize_deposit(context, deposit) for deposit in message.deposits]
+        for deposit in message.deposits:
+            verify_deposit_shares(context.manifest, deposit)
+        job = create_deposits_job(context, [deposit.public for deposit in message.deposits])
+        self._verifying.add((sender, message))
+        context.runtime.run_job(job, partial(self._handle_result, sender, message))
+
+    def _handle_result(
+        self, sender: int, message: StoreDeposits, result: list[VerifiedDeposit] | VerificationError
+    ) -> None:
+        self._verifying.remove((sender, message))
+        try:
+            if isinstance(result, VerificationError):
+                raise result
+            self._verify_quota(sender)
+            # The table is erased after the grace, and must then get no further share.
+            if self._context.state.grace_ended_index is None:
+                self._store_deposits(sender, message, result)
+        except VerificationError as error:
+            logger.warning("dropped deposits from server %d: %s", sender, error)
+
+    def _store_deposits(
+        self, sender: int, message: StoreDeposits, verified: list[VerifiedDeposit]
+    ) -> None:
+        context = self._context
+        summaries = [build_summary(context, deposit) for deposit in verified]
         deposits: dict[bytes, Deposit] = {}
         for summary, deposit in zip(summaries, message.deposits, strict=True):
             deposits[summary.digest] = deposit

@@ -3,13 +3,14 @@
 import logging
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import islice
 from math import ceil
 
 from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import OpenSet
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.holder import compute_max_batch_size
-from ruvera.node.deposits.verification import get_election_key, verify_public_part
+from ruvera.node.deposits.verification import create_deposits_job, get_election_key
 from ruvera.node.timing import FLUSH_DELAY_S
 from ruvera.protocol.deposit import VerifiedDeposit
 from ruvera.protocol.evidence import VerifiedSetDraft, decode_set_draft, verify_set_draft
@@ -27,7 +28,7 @@ class SetVerifier:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._slice_size = ceil(compute_max_batch_size(context.manifest) / SLICES_PER_BATCH)
-        self._jobs: deque[tuple[bytes, Iterator[bool]]] = deque()
+        self._jobs: deque[tuple[bytes, Iterator[list[PublicDeposit]]]] = deque()
         self._deposits_by_set: dict[bytes, dict[PublicDeposit, VerifiedDeposit]] = {}
         context.machine.subscribe_commits(self._discard_ended_sets)
 
@@ -41,17 +42,17 @@ class SetVerifier:
 
     def _verify_slices(
         self, open_set: OpenSet, data: bytes, on_verified: Callable[[VerifiedSetDraft], None]
-    ) -> Iterator[bool]:
+    ) -> Iterator[list[PublicDeposit]]:
+        """Yield each slice, which the caller adds to `_deposits_by_set` before the next."""
         context, publics = self._context, decode_set_draft(data).deposits
         if len(publics) != len(open_set.members):
             raise VerificationError(
                 f"it has {len(publics)} deposits, expected {len(open_set.members)}"
             )
         deposits = self._deposits_by_set.setdefault(open_set.set_id, {})
-        for count, public in enumerate((item for item in publics if item not in deposits), 1):
-            deposits[public] = verify_public_part(context, public)
-            if count % self._slice_size == 0:
-                yield True
+        unverified = (item for item in publics if item not in deposits)
+        while publics_slice := list(islice(unverified, self._slice_size)):
+            yield publics_slice
         election_key = get_election_key(context)
         draft = verify_set_draft(context.manifest, election_key, data, context.electorate, deposits)
         if draft.set_id != open_set.set_id:
@@ -59,15 +60,24 @@ class SetVerifier:
         on_verified(draft)
 
     def _run_slice(self) -> None:
-        set_id, job = self._jobs[0]
+        context, (set_id, slices) = self._context, self._jobs[0]
         try:
-            is_unfinished = set_id in self._context.state.deposits.open_sets and next(job, False)
+            if set_id in context.state.deposits.open_sets and (publics := next(slices, None)):
+                context.runtime.run_job(create_deposits_job(context, publics), self._end_slice)
+                return
         except VerificationError as error:
-            logger.warning("dropped evidence of set %s: %s", set_id.hex(), error)
-            is_unfinished = False
-        self._jobs.popleft()
-        if is_unfinished:
-            self._jobs.append((set_id, job))
+            self._end_slice(error)
+        else:
+            self._end_slice([])
+
+    def _end_slice(self, result: list[VerifiedDeposit] | VerificationError) -> None:
+        """Record `result`. An empty one ends the job."""
+        set_id, slices = self._jobs.popleft()
+        if isinstance(result, VerificationError):
+            logger.warning("dropped evidence of set %s: %s", set_id.hex(), result)
+        elif result and set_id in self._deposits_by_set:
+            self._deposits_by_set[set_id].update((item.public, item) for item in result)
+            self._jobs.append((set_id, slices))
         if self._jobs:
             self._context.runtime.call_later(FLUSH_DELAY_S, self._run_slice)
 

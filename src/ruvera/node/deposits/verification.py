@@ -1,10 +1,18 @@
 """A server's verification of one deposit, against its own roll and ledger."""
 
+from collections.abc import Callable, Sequence
+from functools import partial
+
 from ruvera.crypto.group import Point
 from ruvera.election.deposit_entries import DepositSummary
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.protocol.deposit import VerifiedDeposit, verify_deposit_shares, verify_public_deposit
+from ruvera.protocol.deposit import (
+    VerifiedDeposit,
+    verify_deposit_shares,
+    verify_public_deposit,
+    verify_public_deposits,
+)
 from ruvera.protocol.frames import Deposit, PublicDeposit
 from ruvera.protocol.roster import find_join_key
 
@@ -24,15 +32,29 @@ def verify_public_part(context: NodeContext, public: PublicDeposit) -> VerifiedD
     )
 
 
+def create_deposits_job(
+    context: NodeContext, publics: Sequence[PublicDeposit]
+) -> Callable[[], list[VerifiedDeposit]]:
+    """Return the job that does `verify_public_part` for each of `publics`."""
+    voter_keys = [find_join_key(context.electorate, public.join.header) for public in publics]
+    verified_joins = context.select_verified_joins(public.join for public in publics)
+    arguments = (context.manifest, get_election_key(context), publics, voter_keys, verified_joins)
+    return partial(verify_public_deposits, *arguments)
+
+
 def summarize_deposit(context: NodeContext, deposit: Deposit) -> DepositSummary:
-    """Verify `deposit`, and return its part of a DepositsRecorded.
+    """Verify `deposit`, and return its part of a DepositsRecorded."""
+    verify_deposit_shares(context.manifest, deposit)
+    return build_summary(context, verify_public_part(context, deposit.public))
+
+
+def build_summary(context: NodeContext, deposit: VerifiedDeposit) -> DepositSummary:
+    """Return the part of a DepositsRecorded for `deposit`.
 
     A superseded key is no error: the ledger skips that deposit, and records the others.
     """
-    verify_deposit_shares(context.manifest, deposit)
     public, header = deposit.public, deposit.public.join.header
-    digest = verify_public_part(context, public).digest
     voter_key = find_join_key(context.electorate, header)
     history = context.state.amendments.get_history(header.voter_index)
     granted_key = voter_key if any(item.public_key == voter_key for item in history) else b""
-    return DepositSummary(header.voter_index, granted_key, public.is_exclusive, digest)
+    return DepositSummary(header.voter_index, granted_key, public.is_exclusive, deposit.digest)

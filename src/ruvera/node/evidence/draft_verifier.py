@@ -22,7 +22,7 @@ def create_draft_job(context: NodeContext, data: bytes) -> Callable[[], Verified
         for item in draft.dealers
         if item.position in headers
     )
-    verified_joins = {join: point for join in joins if (point := context.verified_joins.get(join))}
+    verified_joins = context.select_verified_joins(joins)
     arguments = (context.manifest, election_key, data, voter_keys.__getitem__, verified_joins)
     return partial(verify_draft_proofs, *arguments)
 

@@ -1,6 +1,6 @@
 """The coordinator's side of evidence storage: enough durable copies and enough attestations."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 
 from ruvera.crypto.signing import verify_signature
@@ -12,7 +12,9 @@ from ruvera.election.entries import (
     compute_subtotal_digest,
 )
 from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.draft_verifier import create_draft_job, verify_draft_currency
 from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored, StoreEvidence
 from ruvera.node.evidence.store import attest_subtotal, get_prefix_digest, verify_cluster_draft
 from ruvera.node.lobby.placement import Placement
@@ -76,6 +78,27 @@ class EvidenceReplication:
         """The packed release permits of f + 1 holders, or empty while there are fewer."""
         is_enough = len(self._permits) > self._context.manifest.fault_limit
         return pack_signatures(self._permits.values()) if is_enough else b""
+
+    def start_verification(self, on_verdict: Callable[[bool], None]) -> None:
+        """Compute `verified_draft` by a job, and pass `on_verdict` whether the draft is valid."""
+
+        def handle_result(result: VerifiedDraft | VerificationError) -> None:
+            try:
+                if isinstance(result, VerificationError):
+                    raise result
+                verify_draft_currency(self._context, self._cluster_id, result)
+            except VerificationError:
+                on_verdict(False)
+            else:
+                self.verified_draft = result
+                on_verdict(True)
+
+        try:
+            self._context.runtime.run_job(
+                create_draft_job(self._context, self._draft), handle_result
+            )
+        except VerificationError as error:
+            handle_result(error)
 
     def send_draft(self) -> None:
         """Send the draft, which attesters verify while the members confirm and release."""

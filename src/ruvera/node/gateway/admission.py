@@ -3,7 +3,6 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
 from ruvera.ledger.state import ElectionState, Phase
 from ruvera.node.context import NodeContext
@@ -22,10 +21,7 @@ from ruvera.protocol.join import (
     is_ballot_of_header,
     verify_gateway_signature,
     verify_header,
-    verify_sealed_ballot,
 )
-
-MAX_VERIFIED_JOIN_COUNT = 1024
 
 
 class UndecidedError(Exception):
@@ -159,18 +155,3 @@ def verify_period(clock: ElectionClock) -> None:
         raise RefusalError(RefusalReason.NOT_OPEN)
     if clock.has_grace_expired():
         raise UndecidedError  # Either the end of the grace or an extension is about to commit.
-
-
-def verify_new_join(context: NodeContext, hello: Hello) -> None:
-    """Verify the exchange key and the ballot of an authenticated join."""
-    manifest, state, header = context.manifest, context.state, hello.join.header
-    if state.election_key is None:
-        raise UndecidedError  # The device got the key from a server whose ledger is ahead.
-    try:
-        verify_exchange_key(header.exchange_key)
-        remainder = verify_sealed_ballot(manifest, state.election_key, header, hello.join.ballot)
-    except VerificationError as error:
-        raise RefusalError(RefusalReason.INVALID_BALLOT) from error
-    if len(context.verified_joins) >= MAX_VERIFIED_JOIN_COUNT:
-        del context.verified_joins[next(iter(context.verified_joins))]
-    context.verified_joins[hello.join] = remainder

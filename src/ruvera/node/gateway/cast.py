@@ -1,7 +1,7 @@
 """The state machine of one cast on a gateway, from its Hello until its attempt ends.
 
-    NEW -> QUEUED -> LOBBY <-> CLUSTER -> EXCLUDING
-                       '-> DEPOSITED
+    NEW -> QUEUED -> VERIFYING -> LOBBY <-> CLUSTER -> EXCLUDING
+                                    '-> DEPOSITED
 
 Any state may be followed by ENDED, and `cast_state` has the full table. The deposit runs beside
 these states. Each event reads the ledger, changes only this cast, and returns the actions for the
@@ -41,7 +41,7 @@ from ruvera.protocol.frames import RefusalReason
 
 
 class _Admission(NamedTuple):
-    """The parts that exist only in the ADMITTED states."""
+    """The parts that exist only in the ADMITTED states after VERIFYING."""
 
     relay: MemberRelay
     tickets: TicketSender
@@ -115,6 +115,16 @@ class Cast(Arrival):
         self._set_state(CastState.DEPOSITED)
         self.deposit.activate()
         return self.advance()
+
+    def wait_for_verification(self) -> list[Action]:
+        """Wait for `handle_join_verdict`. The device may deposit meanwhile."""
+        self._set_state(CastState.VERIFYING)
+        self.deposit.activate()
+        return self.advance()
+
+    def handle_join_verdict(self, is_valid: bool) -> list[Action]:
+        """Process the verification of the join."""
+        return self.admit() if is_valid else [Refuse(RefusalReason.INVALID_BALLOT)]
 
     def admit(self) -> list[Action]:
         """Find a seat for the verified join, or reconnect it to its cluster."""

@@ -24,6 +24,7 @@ from ruvera.serialization import encode
 
 _WAIT_REASONS = {
     CastState.QUEUED: WaitReason.QUEUED,
+    CastState.VERIFYING: WaitReason.LOBBY,
     CastState.LOBBY: WaitReason.LOBBY,
     CastState.CLUSTER: WaitReason.CLUSTER,
     CastState.EXCLUDING: WaitReason.CLUSTER,

@@ -4,6 +4,7 @@ Seated members are served at once, other casts in the order in which they began,
 last. A full gateway evicts in the opposite order, but first the devices that only wait for a set.
 """
 
+from functools import partial
 from math import inf
 
 from ruvera.node.context import NodeContext
@@ -12,6 +13,7 @@ from ruvera.node.gateway.actions import Action
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.cast_driver import CastDriver
+from ruvera.node.gateway.cast_state import CastState
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
@@ -19,6 +21,7 @@ from ruvera.node.gateway.queue_balancer import QueueBalancer
 from ruvera.node.gateway.receipts import build_receipt, send_outcome
 from ruvera.node.gateway.session import Session
 from ruvera.node.gateway.session_table import SessionTable
+from ruvera.node.join_verifier import verify_join
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import ROUND_TIMEOUT_S
@@ -178,12 +181,22 @@ class CastScheduler:
         if not has_seat and cast.deposit.should_wait_for_set():
             self._driver.perform_actions(cast, cast.wait_for_set())
             return
-        if cast.hello.cluster_id is None:
+        if cast.hello.cluster_id is not None:
+            actions = cast.admit()
+        else:
             if not has_seat:
                 admission.verify_period(self._clock)
-            admission.verify_new_join(self._context, cast.hello)
+            if self._context.state.election_key is None:
+                # The device got the key from a server whose ledger is ahead.
+                raise admission.UndecidedError
+            verify_join(self._context, cast.hello.join, partial(self._handle_join_verdict, cast))
+            actions = cast.wait_for_verification()
         cast.session.restart_heartbeats()
-        self._driver.perform_actions(cast, cast.admit())
+        self._driver.perform_actions(cast, actions)
+
+    def _handle_join_verdict(self, cast: Cast, is_valid: bool) -> None:
+        if cast.state is CastState.VERIFYING:
+            self._driver.perform_actions(cast, cast.handle_join_verdict(is_valid))
 
     def _admit_queued_casts(self) -> None:
         self._is_admission_scheduled = False

@@ -14,6 +14,7 @@ class CastState(IntEnum):
 
     NEW = auto()  # the scheduler's decision
     QUEUED = auto()  # the gateway's capacity, or the end of an outage
+    VERIFYING = auto()  # the job that verifies its join
     LOBBY = auto()  # a seat
     CLUSTER = auto()  # the end of the cluster that seats or reserves the voter
     EXCLUDING = auto()  # the evidence of a cluster that has ended without the voter
@@ -35,8 +36,9 @@ class DepositState(IntEnum):
 _AFTER_QUEUE = {CastState.LOBBY, CastState.CLUSTER, CastState.DEPOSITED, CastState.ENDED}
 
 CAST_TRANSITIONS: dict[CastState, set[CastState]] = {
-    CastState.NEW: {CastState.QUEUED, *_AFTER_QUEUE},
-    CastState.QUEUED: _AFTER_QUEUE,
+    CastState.NEW: {CastState.QUEUED, CastState.VERIFYING, *_AFTER_QUEUE},
+    CastState.QUEUED: {CastState.VERIFYING, *_AFTER_QUEUE},
+    CastState.VERIFYING: {CastState.LOBBY, CastState.CLUSTER, CastState.ENDED},
     CastState.LOBBY: {CastState.CLUSTER, CastState.DEPOSITED, CastState.ENDED},
     # A reserved voter whose device has no roster returns to the lobby if the cluster fails.
     CastState.CLUSTER: {CastState.LOBBY, CastState.EXCLUDING, CastState.ENDED},
@@ -56,7 +58,7 @@ DEPOSIT_TRANSITIONS: dict[DepositState, set[DepositState]] = {
 }
 
 # These count toward the concurrency limit.
-ADMITTED = frozenset({CastState.LOBBY, CastState.CLUSTER, CastState.EXCLUDING})
+ADMITTED = frozenset({CastState.VERIFYING, CastState.LOBBY, CastState.CLUSTER, CastState.EXCLUDING})
 
 
 def verify_transition(
