@@ -5,6 +5,8 @@
 #   fleet_host.sh trustee INDEX [kill|pause:AT_S:DURATION_S ...]
 #   fleet_host.sh devices INDEX/COUNT (TRACE_FILE | option of ruvera trace ...)
 #   fleet_host.sh observer [--without-trustees]
+#
+# SERVER_WORKERS, if it is set, is passed to `ruvera server --workers`.
 set -euo pipefail
 : "${PREPARED:?}" "${OPENS_AT:?}" "${CLOSE_S:?}" "${GRACE_S:?}" "${RUN_DIRECTORY:?}" "${REPORT_DIRECTORY:?}"
 # Servers outlast the longest cast and the receipt look-ups of the shards.
@@ -45,6 +47,7 @@ case $1 in
 server)
     arguments=(server --election election --keys "$PREPARED/keys/$2" --data data)
     ruvera init "${arguments[@]:1}"
+    arguments+=(${SERVER_WORKERS:+--workers "$SERVER_WORKERS"})
     run_with_faults "${@:3}"
     ;;
 trustee)

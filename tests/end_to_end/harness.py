@@ -37,6 +37,7 @@ class Scenario:
     rows: Sequence[TraceRow]
     faults: Sequence[Fault] = ()
     server_count: int = 5
+    server_worker_count: int = 0
     cluster_class: type[LocalCluster] = LocalCluster
     close_s: float | None = None
     coordinator_step: str | None = None
@@ -125,6 +126,7 @@ def run_scenario(
 ) -> ScenarioResult:
     options = SimulationOptions(
         server_count=scenario.server_count,
+        server_worker_count=scenario.server_worker_count,
         rows=dict(enumerate(scenario.rows)),
         output_directory=output_directory,
         faults=scenario.faults,

@@ -140,7 +140,9 @@ class SimulatedRuntime:
         self.schedule(max(delay_s, 0.0) / self.host.clock_rate + TIMER_LATENCY_S, callback)
 
     def run_job(self, job: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
-        self.schedule(0.0, lambda: on_result(execute_job(job)))
+        max_delay_s = self.world.max_job_delay_s
+        delay_s = self.world.rng.uniform(0, max_delay_s) if max_delay_s else 0.0
+        self.schedule(delay_s, lambda: on_result(execute_job(job)))
 
     def subscribe(
         self, message_type: type[MessageT], handler: Callable[[int, MessageT], None]
@@ -286,6 +288,7 @@ class World(Generic[ProgramT]):
         self.boot = boot
         self.conditions = conditions or Conditions()
         self.now_s = 0.0
+        self.max_job_delay_s = 0.0
         self.wall_time_origin_s: float = START_WALL_TIME_S
         self.hosts = [Host(self, index, region) for index, region in enumerate(regions)]
         # These end one process instead of the run.

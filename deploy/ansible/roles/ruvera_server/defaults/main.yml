@@ -18,5 +18,6 @@ ruvera_unit_directory: /etc/systemd/system
 
 ruvera_user: ruvera
 ruvera_service: ruvera-tally
+ruvera_workers: "" # `ruvera server --workers`. If empty, one for each further core.
 # Further arguments of `ruvera server`.
 ruvera_arguments: []

@@ -13,6 +13,7 @@ ruvera_directory_arguments:
 ruvera_browser_arguments:
   - --browser-certificate={{ ruvera_browser_certificate }}
   - --browser-key={{ ruvera_browser_key }}
+ruvera_worker_arguments: "{{ [] if ruvera_workers == '' else ['--workers=' ~ ruvera_workers] }}"
 # Exists from the first start until the retirement.
 ruvera_active_marker: "{{ ruvera_directory }}/active"
 # Exists from the generation of the keys until the first start. A restored backup has none.
