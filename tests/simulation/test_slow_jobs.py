@@ -27,8 +27,9 @@ def test_a_join_counts_as_admitted_and_has_no_ticket_until_its_verdict(election)
 
 def test_jobs_of_up_to_two_seconds_count_every_valid_ballot_and_no_other(election):
     election.world.max_job_delay_s = 2
+    reserve_count = election.get_state().deposits.waiting_count
     election.schedule_close(delay_s=30)
     election.add_devices(3, rtt_ms=20, behavior="invalid_ballot")
     wait_for_receipts_or_deposits(election, election.add_devices(60, rtt_ms=70))
     finish_election(election)
-    assert sum(election.get_state().counts) == 60
+    assert sum(election.get_state().counts) == reserve_count + 60
