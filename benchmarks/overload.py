@@ -158,7 +158,8 @@ def main(
         worker_count=worker_count,
     )
     simulation = ProbedSimulation(options, busy_loop_count)
-    print(json.dumps(uvloop.run(simulation.run()).summary))
+    summary = uvloop.run(simulation.run()).summary
+    print(", ".join(f"{key}: {value}" for key, value in summary.items() if "_p99_" in key))
     print_service_order(output_directory / "history.jsonl")
     for name, durations_s in simulation.probe_durations_s.items():
         print(

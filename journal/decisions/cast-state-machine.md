@@ -18,3 +18,10 @@ are one event, `advance`, which may be called needlessly, so a cast has one dead
 the placement's rate meter from inside an event.
 
 **Changed behavior.** A cast now checks on every `advance` whether its deposit is proven or lost, and no longer only at entries that name its voter.
+
+**Speed.** 8 servers at 4,200 casts a minute, one run each on shared cores (`benchmarks/server_profile.py`): a follower used 172.8 ms of CPU a second before, and 173.0 after.
+The whole runs cost 24.2 and 24.9 ms a ballot, with a median receipt time of 1.20 and 1.18 s.
+
+In that profile, the handlers of tickets, rosters, requests, replies and join attestations take 16 ms a second together, `Append` 24 and the evidence's verification 24.
+So three further savings were not built. The standby already parses a roster only at a takeover. Skipping the encoding of messages to the same server, and caching
+verified join signatures, would each save under 1% by estimate.

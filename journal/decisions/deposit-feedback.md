@@ -45,3 +45,17 @@ One run each, on a machine that other work shared, so small differences mean not
 
 The 28 servers on 4 cores still stall, with the change (673 receipts in 30 s, and 301 with the lower minimum) and with deposits off (435).
 Other processes used those cores in some of these runs, and the devices share them, so that setup cannot separate the servers' overload from the devices'.
+
+The figures above are from a first version, with 12 fallbacks a second plus 5% and a burst of 20 s. That burst was over 4 s of these servers' capacity, so it is now 10 s of 8 a second.
+With it, a region was killed for 25 s, 12 s into 28 s of casts (8 servers on one core, `--faults`). Test suites shared that core, so the capacity varied around 40 a second.
+
+| Casts a minute | Receipt p50 / p99, s: after | Off | Uncounted: after / off |
+| --- | --- | --- | --- |
+| 2,400 | 2.9 / 23.1 | 1.6 / 23.3 | 0 / 0 |
+| 2,700 | 6.7 / 24.7 | 2.4 / 28.9 | 0 / 9 |
+| 3,600 | 8.2 / 30.7 | 5.8 / 26.0 | 0 / 0 |
+
+At 2,400 a minute, the code before the change had 269 receipts after 30 s, against 1,081 after 32 s. The p99 includes the reserve's wait for the end of the grace, so it
+says little. The median is still worse than with deposits off, at 4 to 17% more CPU time for a ballot. Servers that share a core also lose no capacity with a region.
+
+The starvation case of `benchmarks/standing_targets.py` counted 828 of 832, against 829 and 801 in two earlier runs. The other four were not traced.
