@@ -51,6 +51,14 @@ def test_unknown_or_removed_member_stops_the_command_before_any_mark(election):
     assert not election.log.postal_voters
 
 
+def test_list_with_another_column_marks_nobody_without_a_statement(election):
+    error = mark_members(election, ["A1,post", "A2,online"], 1, "member_id,channel").stderr
+    assert "--eligible" in error and "Column 'channel' ('post': 1, 'online': 1)" in error
+    assert not election.log.postal_voters
+    election.run_command("postal mark postal.csv --output online.csv --eligible channel=post")
+    assert election.log.postal_voters == get_voter_indexes(election, ["A1"])
+
+
 def test_dropped_marks_and_their_clearing_are_restored_before_voting_resumes(election):
     election.run_command("amend add N1")
     mark_members(election, ["A1", "A2", "N1"])
@@ -88,7 +96,7 @@ def test_template_with_any_labels_is_read_back(tmp_path):
             '[question.1]\n"option 0" = 3\n"option 1" = 3\n"option 2" = 0\n"Option 2" = 0',
             "has the options",
         ),
-        ('[question.1]\n"option 0" = 1.000', "Expected `int`, got `float`"),
+        ('[question.1]\n"option 0" = 1.000', "has 1.0 for 'option 0', expected a whole number"),
         ('[question.2]\n"option 0" = 3', "has the questions"),
     ],
 )
@@ -96,4 +104,13 @@ def test_impossible_or_incomplete_totals_are_refused(tmp_path, text, message):
     manifest = create_test_election(5, 10, questions=(build_question(3, 2, 2),)).manifest
     (tmp_path / "totals.toml").write_text(f"ballots = 3\n{text}")
     with pytest.raises(InputError, match=message):
+        load_paper_totals(tmp_path / "totals.toml", manifest)
+
+
+@pytest.mark.parametrize("count", ["-1", "1.0", "true", '"1"'])
+def test_malformed_count_is_named_by_its_question_and_option(tmp_path, count):
+    manifest = create_test_election(5, 10, questions=(build_question(2),)).manifest
+    text = f'ballots = 3\n[question.1]\n"option 0" = 2\n"option 1" = {count}'
+    (tmp_path / "totals.toml").write_text(text)
+    with pytest.raises(InputError, match=r"\[question.1\] has .* for 'option 1', expected a whole"):
         load_paper_totals(tmp_path / "totals.toml", manifest)

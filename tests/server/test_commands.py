@@ -387,3 +387,17 @@ async def test_invalid_certificate_of_a_stopped_server_is_no_blocker(
     process.kill()
     await wait_for_conditions(deployment, 1, [], ["no_margin"])
     assert (await run_status(deployment, "--server=1")).exit_code == 0
+
+
+async def test_server_without_pyeclib_refuses_to_start(deployment):
+    program = "import sys; sys.modules['pyeclib'] = None; from ruvera.cli.main import main; main()"
+    arguments = build_arguments("server", deployment.options[0])
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-c", program, *arguments, stderr=asyncio.subprocess.PIPE
+    )
+    try:
+        _, error = await asyncio.wait_for(process.communicate(), TIMEOUT_S)
+    finally:
+        if process.returncode is None:
+            process.kill()
+    assert process.returncode == 1 and b"needs the package pyeclib" in error

@@ -12,6 +12,7 @@ from ruvera.api.mirror_messages import ClusterEvidence
 from ruvera.crypto.group import POINT_SIZE
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
+from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.trustee_key_entries import (
     TotalEndorsed,
     TrusteeDecryptionShared,
@@ -27,7 +28,13 @@ from ruvera.trustee.status import describe_trustee_status
 from ruvera.trustee.trustee import Trustee
 from tests.simulation.harness.mirrors import SimulatedMirror
 from tests.simulation.harness.world import World
-from tests.support.decisions import create_marks, create_paper_entry
+from tests.support.decisions import (
+    REASON,
+    create_approvals,
+    create_marks,
+    create_paper_entry,
+    create_request,
+)
 from tests.support.ledgers import add_statements, corrupt_key_share
 from tests.support.records import create_evidence
 from tests.support.trustee_key import KeyLedgerBuilder, create_key_election
@@ -259,6 +266,26 @@ def test_encrypted_paper_ballots_are_reported_and_decrypted_with_the_total(opene
     opened.confirm_turnout(range(3))
     ledger.decrypt_total()
     assert ledger.state.counts == (13, 11)
+
+
+def test_status_names_the_wait_for_the_paper_ballots(opened):
+    assert opened.ledger.append_entry(create_marks(opened.ledger.state, [30])).is_accepted
+    opened.run_trustees()
+    assert "paper" not in opened.trustees[0].describe_status()
+    opened.ledger.end_grace()
+    opened.run_trustees()
+    assert "waits for the officer to enter the paper" in opened.trustees[0].describe_status()
+
+
+def test_status_does_not_call_a_cancelled_election_closed(opened):
+    ledger = opened.ledger
+    opened.count_clusters()
+    assert ledger.append_entry(create_request(ledger.state)).is_accepted
+    for entry in create_approvals(ledger.election, ledger.state, range(ledger.manifest.quorum)):
+        assert ledger.append_entry(entry).is_accepted
+    assert ledger.append_joint_entry(ElectionCancelled(REASON)).is_accepted
+    opened.run_trustees()
+    assert opened.trustees[0].describe_status().startswith("Complete: the election is cancelled.")
 
 
 def test_early_close_waits_for_the_trustees_own_clock(opened):

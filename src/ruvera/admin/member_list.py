@@ -82,6 +82,11 @@ class MemberList:
             if counts.has_values
         ]
 
+    @property
+    def needs_eligibility_statement(self) -> bool:
+        """Whether some column may bear on eligibility, and `options` have no statement."""
+        return bool(self.summarize_columns()) and not self.options.eligibility_statements
+
     def list_notes(self) -> list[str]:
         """Return what the officer should know about the rows and the header."""
         notes, skipped_lines = [], sorted(self.table.skipped_lines)

@@ -19,7 +19,7 @@ from ruvera.text.count_format import format_count
 
 class _TotalsFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ballots: Index
-    question: dict[str, dict[str, Index]]
+    question: dict[str, dict[str, object]]  # An error of msgspec would name no key.
 
 
 def format_totals_template(manifest: Manifest) -> str:
@@ -50,9 +50,16 @@ def load_paper_totals(path: Path, manifest: Manifest) -> Tally:
 
 
 def _read_counts(
-    question: Question, table: Mapping[str, int], ballot_count: int
+    question: Question, table: Mapping[str, object], ballot_count: int
 ) -> tuple[int, ...]:
-    counts_by_label = {normalize_label(label): count for label, count in table.items()}
+    counts_by_label = {}
+    for label, count in table.items():
+        try:
+            counts_by_label[normalize_label(label)] = msgspec.convert(count, Index)
+        except msgspec.ValidationError as error:
+            raise InputError(
+                f"has {count!r} for {label!r}, expected a whole number from 0 to {ballot_count}"
+            ) from error
     labels = list(map(normalize_label, question.options))
     if len(table) != len(labels) or counts_by_label.keys() != set(labels):
         raise InputError(f"has the options {list(table)}, expected {list(question.options)}")

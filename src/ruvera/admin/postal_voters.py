@@ -43,6 +43,12 @@ def find_listed_members(
                 f"{path} has no column member_id, and an address may belong to several members; "
                 "name that column with --column member_id=NAME"
             )
+        if members.needs_eligibility_statement:
+            message = (
+                f"{path}: nothing was changed, since these columns may say which rows you mean. "
+                "Pass --eligible all, or a condition such as --eligible 'COLUMN=VALUE':"
+            )
+            raise InputError("\n  ".join([message, *members.summarize_columns()]))
         listed_ids = {
             fold_id(member_id := decode_row(data).member.member_id): (line_number, member_id)
             for line_number, data in members.iterate_encoded_rows()

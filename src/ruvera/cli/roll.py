@@ -133,7 +133,7 @@ def check_roll(
             for path in write_report(report_path, error.rows):
                 click.echo(f"Enter keep or skip in each row of {path}, and pass --decisions {path}")
         raise
-    if _needs_statement(members):
+    if members.needs_eligibility_statement:
         click.echo(f"Note: {_STATEMENT_REQUEST}", err=True)
 
 
@@ -168,7 +168,7 @@ def import_roll(
         validate_page_url(page_url)
     check_output_paths(election_directory, codes_path)
     with open_member_list(members_path, read_options) as members:
-        if _needs_statement(members):
+        if members.needs_eligibility_statement:
             for line in members.summarize_columns():
                 print_line(line)
             raise InputError(f"no code was issued: {_STATEMENT_REQUEST}")
@@ -196,10 +196,6 @@ def look_up_code(member_id: str, codes: CodesFile) -> None:
             "unknown; wait for that command, or repeat it"
         )
     print_fields(codes.columns, codes.find_members([member_id])[0].cells)
-
-
-def _needs_statement(members: MemberList) -> bool:
-    return bool(members.summarize_columns()) and not members.options.eligibility_statements
 
 
 def _print_summary(members: MemberList) -> None:

@@ -89,9 +89,8 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         print_line("Stale:    without a quorum, phase, closing time and turnout may be out of date")
     if status.grace_ended_at_s is not None:
         end = format_grace_end(status.grace_ended_at_s, status.max_grace_end_s, manifest.time_zone)
-        print_line(
-            f"Grace:    ended {end}, with {format_count(status.grace_ballot_count or 0, 'ballot')}"
-        )
+        ballots = format_count(status.grace_ballot_count or 0, "ballot")
+        print_line(f"Grace:    ended {end}; {ballots} in groups formed after the closing time")
     if status.ballot_count is not None:
         member_count = status.electorate_size or manifest.roll_size
         percent = compute_turnout_percentage(

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_inclusion
 from ruvera.election.manifest import Manifest
-from ruvera.errors import VerificationError
+from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.evidence import Evidence
 from ruvera.serialization import Decoder, Index, Record, encode
 
@@ -100,6 +100,16 @@ class ErasureCode:
         segment = driver.decode([templates[index][:-size] + block for index, block in blocks])
         length = int.from_bytes(segment[:_LENGTH_SIZE])
         return _decode_evidence_list(segment[_LENGTH_SIZE : _LENGTH_SIZE + length])
+
+
+def check_erasure_coding() -> None:
+    """Raise RuveraError unless the library for erasure coding is installed."""
+    try:
+        _create_driver(1, 2)
+    except ImportError as error:
+        raise RuveraError(
+            f"a server needs the package pyeclib, and so Linux; reinstall Ruvera with pip ({error})"
+        ) from error
 
 
 def _hash_fragment(threshold: int, data: bytes) -> bytes:

@@ -24,6 +24,7 @@ from ruvera.election.roll import Roll
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.node.node import TallyNode
+from ruvera.protocol.fragments import check_erasure_coding
 from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
 from ruvera.server.announcements import Announcements
 from ruvera.server.closing_store import BackgroundKeyDirectoryStore
@@ -100,6 +101,7 @@ def run_server(
     """Run a tally server in this process, and return after SIGTERM or SIGINT."""
     disable_core_dumps()
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the event loop handles it.
+    check_erasure_coding()
     configuration = load_configuration(options)
     server = configuration.manifest.servers[configuration.server_index]
     configure_logging(server.name, options.log_level)

@@ -21,6 +21,8 @@ class TrusteeStatus(Struct, frozen=True):
     is_complete: bool
     mirror: MirrorStatus
     key: KeyStatus | None = None
+    is_awaiting_paper: bool = False
+    is_cancelled: bool = False
 
 
 def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
@@ -29,6 +31,8 @@ def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
     ballots = format_count(mirror.ballot_count, "ballot")
     if mirror.is_stopped:
         return f"Stopped: {mirror.problem}."
+    if status.is_cancelled:
+        return "Complete: the election is cancelled. You may stop this with Ctrl-C."
     if status.is_complete:
         return f"Complete: the election is closed with {ballots}. You may stop this with Ctrl-C."
     key_text = describe_key_status(status.key, manifest) if status.key else ""
@@ -41,6 +45,8 @@ def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
         return " ".join([*sentences, "Keep this running."])
     if status.key:
         sentences.insert(0, "The election key is ready.")
+    if status.is_awaiting_paper:
+        sentences.append("The close waits for the officer to enter the paper ballots.")
     period = "Voting has ended" if status.has_grace_ended else "Voting has not ended"
     return " ".join([*sentences, f"{period}; keep this running."])
 

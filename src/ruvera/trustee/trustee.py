@@ -100,6 +100,8 @@ class Trustee:
             is_complete=state.is_finished if self._key_holder else state.closed_index is not None,
             mirror=self.mirror.get_status(),
             key=self._key_holder.get_status() if self._key_holder else None,
+            is_awaiting_paper=state.is_awaiting_paper,
+            is_cancelled=state.cancellation_reason is not None,
         )
 
     async def _serve_branch(
