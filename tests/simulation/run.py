@@ -24,6 +24,7 @@ from tests.simulation.harness import (
     random_attacks,
     random_election,
     random_standing,
+    random_trustee_attacks,
     sparse_election,
 )
 from tests.simulation.harness.election import SimulatedElection
@@ -43,6 +44,7 @@ SCENARIOS = {
     "honest": random_election,
     "sparse": sparse_election,
     "standing": random_standing,
+    "trustees": random_trustee_attacks,
 }
 PROGRESS_INTERVAL = 100
 # No seed reaches the product's snapshot interval, so every second block of seeds uses this one.
@@ -101,7 +103,7 @@ def _collect_statistics(election: SimulatedElection) -> Counter[str]:
     )
     statistics[f"servers.{len(election.world.hosts)}"] = 1
     statistics.update(f"fault.{name}" for name in election.fault_names)
-    group = "attacked" if isinstance(election, MaliciousElection) else "honest"
+    group = "attacked" if election.malicious_servers else "honest"
     for outcome, count in election.timely_voter_counts.items():
         statistics[f"timely_voters.{group}.{outcome}"] = count
         statistics[f"seeds_with.{group}.{outcome}"] = 1

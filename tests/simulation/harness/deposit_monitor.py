@@ -54,6 +54,7 @@ class DepositMonitor:
         self._used_values: set[object] = set()
         self._exclusive_store_ids: set[int] = set()
         self._sets_by_voter: dict[int, OpenSet] = {}
+        self._released_ids: set[bytes] = set()
         self._confirmations: set[tuple[bytes, int]] = set()
 
     def attach_node(self, node: TallyNode) -> None:
@@ -71,12 +72,11 @@ class DepositMonitor:
             if verdict.is_accepted and isinstance(entry, SetConfirmed):
                 self._confirmations.add((entry.set_id, entry.trustee))
             elif verdict.is_accepted and isinstance(entry, ClusterOpened):
-                self._check_reservations(
-                    index, {*entry.voter_indexes} - {*verdict.unreserved_voters}
-                )
+                voters = {*entry.voter_indexes} - {*verdict.unreserved_voters}
+                self._check_reservations(node, index, voters)
             for open_set in node.context.state.deposits.open_sets.values():
                 if open_set.set_id not in self.sets:
-                    self._check_set(open_set)
+                    self._check_set(node, open_set)
 
         node.trustee_service.submit_entry = check_submission
         node.context.machine.subscribe(check_commit, SetOpened, SetConfirmed, ClusterOpened)
@@ -164,13 +164,13 @@ class DepositMonitor:
         )
         return commitment == decode_deposit_commitments(manifest, public)[0]
 
-    def _check_set(self, open_set: OpenSet) -> None:
+    def _check_set(self, node: TallyNode, open_set: OpenSet) -> None:
         self.sets[open_set.set_id] = open_set
         for member in open_set.members:
             voter, deposit = member.voter_index, self.deposits.get(member.digest)
             if deposit is None or deposit.voter_index != voter:
                 raise ViolationError("P7", f"a set has a deposit that voter {voter} did not send")
-            if voter in self._sets_by_voter:
+            if self._find_set(node, voter):
                 raise ViolationError("P3", f"voter {voter} is in two sets")
             self._sets_by_voter[voter] = open_set
         self._check_open_clusters(open_set)
@@ -195,12 +195,25 @@ class DepositMonitor:
         if overlap := sorted(counted_voters.union(*reservations.values())):
             raise ViolationError("P3", f"a set has the reserved or counted voters {overlap}")
 
-    def _check_reservations(self, index: int, voters: Iterable[int]) -> None:
+    def _find_set(self, node: TallyNode, voter: int) -> OpenSet | None:
+        """Return the last set of `voter`, unless a recovery dropped it from the log of `node`."""
+        open_set, state = self._sets_by_voter.get(voter), node.context.state
+        is_dropped = open_set and state.recoveries and not state.deposits.is_set(open_set.set_id)
+        return None if is_dropped else open_set
+
+    def _check_reservations(self, node: TallyNode, index: int, voters: Iterable[int]) -> None:
         for voter in voters:
-            if (open_set := self._sets_by_voter.get(voter)) and open_set.opened_index < index:
+            if (open_set := self._find_set(node, voter)) and open_set.opened_index < index:
                 raise ViolationError("P2", f"a cluster reserves voter {voter} after its set")
 
     def _check_release(self, entry: SetReleased, count: int) -> None:
         if entry.set_id not in self.sets or count < self._manifest.trustee_threshold:
             description = f"trustee {entry.trustee} released a set with {count} confirmations"
             raise ViolationError("P2", description)
+        if entry.set_id not in self._released_ids:
+            # A released set that a recovery has dropped may overlap this one.
+            earlier_voters = {v for x in self._released_ids for v in self.sets[x].voter_indexes}
+            count = len(set(self.sets[entry.set_id].voter_indexes) - earlier_voters)
+            if count < PROMISED_MIN_SET_SIZE:
+                raise ViolationError("P2", f"a set has only {count} voters of no released set")
+            self._released_ids.add(entry.set_id)

@@ -24,7 +24,7 @@ class Operators:
     def __init__(self, election: MaliciousElection) -> None:
         self._election, self._world, self._rng = election, election.world, election.rng
         self._hosts = election.list_honest_hosts()
-        self._backups: dict[Host, list[Disk]] = {host: [] for host in self._hosts}
+        self._backups: dict[Host, dict[float, Disk]] = {host: {} for host in self._hosts}  # by time
         # Each restored key directory counts against f.
         restored_count = election.manifest.fault_limit - len(election.malicious_servers)
         self._restored_servers = [
@@ -66,7 +66,15 @@ class Operators:
                 host.wipe_disk()
             elif rng.random() < restore_probability or not has_key:
                 logger.info("restoring the disk of server %d", host.index)
-                host.restore_disk(rng.choice(self._backups[host]))
+                host.restore_disk(rng.choice(list(self._backups[host].values())))
+        self.recover_ledger()
+
+    def restore_backups(self, latest_time_s: float) -> None:
+        """Replace each disk with its last backup until `latest_time_s`, and recover."""
+        self._election.fault_names.append("restore_backups")
+        for host, backups in self._backups.items():
+            self._election.crash_server(host.index)
+            host.restore_disk(backups[max(time_s for time_s in backups if time_s <= latest_time_s)])
         self.recover_ledger()
 
     def recover_ledger(self) -> None:
@@ -96,7 +104,7 @@ class Operators:
         for host in live_hosts:
             context = host.program.context
             if context.state.election_key is not None:
-                self._backups[host].append(host.disk.create_snapshot())
+                self._backups[host][self._world.now_s] = host.disk.create_snapshot()
             if context.state.unconfirmed_recovery is not None:
                 context.replica.submit(encode_entry(create_resumption(context.state)))
         if ledger.is_recovering and live_hosts == self._hosts:

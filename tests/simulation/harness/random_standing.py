@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ruvera.election.deposit_entries import DepositsChecked, SetReleased, sign_trustee_entry
 from ruvera.election.entries import decode_entry, encode_entry
+from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.faults import FaultInjector
 from tests.simulation.harness.final_checks import finish_election
 from tests.simulation.harness.random_election import MALICIOUS_BEHAVIORS, RECOVERY_TIMEOUT_S
@@ -20,10 +21,16 @@ RESULT_TIMEOUT_S = 180
 
 
 class TrusteeFaults:
-    """Crashes trustees, any number at once, and restarts them on the same, an old or no disk."""
+    """Crashes trustees, any number at once, and restarts them.
 
-    def __init__(self, election: StandingElection, mean_gap_s: float) -> None:
+    Each of `stale_trustees` may restart on an old or an empty disk.
+    """
+
+    def __init__(
+        self, election: SimulatedElection, mean_gap_s: float, stale_trustees: list[SimulatedTrustee]
+    ) -> None:
         self._election = election
+        self._stale_trustees = stale_trustees
         self._mean_gap_s = mean_gap_s
         self._snapshots = {item: [item.host.disk.create_snapshot()] for item in election.trustees}
         self._is_healed = False
@@ -48,9 +55,9 @@ class TrusteeFaults:
         for trustee in rng.sample(election.trustees, rng.choice([1, 1, 2, len(election.trustees)])):
             self._snapshots[trustee].append(trustee.host.disk.create_snapshot())
             trustee.crash()
-            if action == "wipe":
+            if action == "wipe" and trustee in self._stale_trustees:
                 trustee.host.wipe_disk()
-            elif action == "restore":
+            elif action == "restore" and trustee in self._stale_trustees:
                 trustee.host.restore_disk(rng.choice(self._snapshots[trustee]))
             election.world.schedule(rng.uniform(0, duration_s), _start_trustee, trustee)
         self._schedule_fault()
@@ -61,7 +68,7 @@ def _start_trustee(trustee: SimulatedTrustee) -> None:
         trustee.start()
 
 
-def corrupt_trustee(election: StandingElection, trustee: SimulatedTrustee) -> None:
+def corrupt_trustee(election: SimulatedElection, trustee: SimulatedTrustee) -> None:
     """Let `trustee` withhold entries, and sign false checks and invalid releases."""
     rng, manifest = election.rng, election.manifest
     signing_key = election.configuration.trustee_identities[trustee.index].signing_key
@@ -97,7 +104,7 @@ def run_election(election: StandingElection) -> None:
     world.conditions.max_fsync_s = rng.choice([0.002, 0.02])
     injector = FaultInjector(election)
     election.wait_until_open()
-    trustee_faults = TrusteeFaults(election, mean_gap_s=rng.choice([2, 10, 60]))
+    trustee_faults = TrusteeFaults(election, rng.choice([2, 10, 60]), election.trustees)
     max_faulty_count = election.manifest.trustee_count - election.manifest.trustee_threshold
     for trustee in rng.sample(election.trustees, rng.choice([0, 0, max_faulty_count])):
         corrupt_trustee(election, trustee)
@@ -107,7 +114,7 @@ def run_election(election: StandingElection) -> None:
     for period, duration_s in enumerate(durations_s):
         if period == close_period:
             election.schedule_close(sum(durations_s[period:]) + 5)
-        _add_members(election, rng.randint(12, 60), rng.choice([0.5, 3, duration_s]))
+        add_members(election, rng.randint(12, 60), rng.choice([0.5, 3, duration_s]))
         if has_faults := rng.random() < 0.5:
             world.run_for(delay_s := rng.uniform(0, 3))
             injector.start_faults(mean_gap_s=rng.choice([0.3, 1, 3]))
@@ -121,7 +128,10 @@ def run_election(election: StandingElection) -> None:
     finish_election(election, RESULT_TIMEOUT_S)
 
 
-def _add_members(election: StandingElection, count: int, spread_s: float) -> None:
+def add_members(
+    election: StandingElection, count: int, spread_s: float, may_vote_again: bool = False
+) -> None:
+    """Add members who leave, drop out, return, cheat or use a second device, in a random mix."""
     rng = election.rng
     leave_probability = rng.choice([0, 0.5, 1, 1])
     dropout_probability = rng.choice([0, 0, 0.03, 0.3])
@@ -129,6 +139,8 @@ def _add_members(election: StandingElection, count: int, spread_s: float) -> Non
     second_device_probability = rng.choice([0, 0, 0.1])
     for _ in range(count):
         columns: dict[str, object] = {"reading_s": rng.choice([None, 1.0])}
+        if may_vote_again:
+            columns["vote_again_after_s"] = rng.uniform(1, 20)
         if rng.random() >= leave_probability:
             columns["leave_after_s"] = rng.choice([None, rng.uniform(7, 60)])
         if rng.random() < dropout_probability:

@@ -60,7 +60,23 @@ def _explain_short_reserve(election: SimulatedElection, voter_count: int) -> str
         return "reserve_spent"
     if len(list_entries(election, DepositVoided)) > PROMISED_RESERVE_MARGIN:
         return "reserve_voided"
+    if _is_reserve_dropped(election):
+        return "reserve_dropped"
     return "too_few_voters" if voter_count < PROMISED_MIN_SET_SIZE else None
+
+
+def _is_reserve_dropped(election: SimulatedElection) -> bool:
+    """Return whether a last set lacked only the exclusive deposits that a recovery has dropped."""
+    state, observed_deposits = election.get_state(), election.deposits.deposits.values()
+    voters = {item.voter_index for item in observed_deposits if item.frame.public.is_exclusive}
+    dropped_count = sum(
+        _may_be_dropped(election, devices)
+        for voter in voters
+        if state.get_receipt_index(voter) is None
+        and (devices := [item for item in election.devices if item.row.voter_index == voter])
+    )
+    pending_count = state.deposits.pending.exclusive_count
+    return pending_count < PROMISED_MIN_SET_SIZE <= pending_count + dropped_count
 
 
 def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice]) -> bool:

@@ -1,0 +1,159 @@
+"""One election with failing trustees, malicious servers, and recoveries that can drop sets."""
+
+from contextlib import suppress
+from functools import partial
+from math import inf
+from random import Random
+
+from ruvera.election.deposit_entries import SetConfirmed
+from ruvera.serialization import Record
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.malicious_election import MaliciousElection
+from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.random_attacks import PROGRESS_TIMEOUT_S, DuplicateInjector
+from tests.simulation.harness.random_standing import (
+    TRUSTEE_COUNTS,
+    TrusteeFaults,
+    add_members,
+    corrupt_trustee,
+)
+from tests.simulation.harness.standing_election import StandingElection
+from tests.simulation.harness.violations import ViolationError
+from tests.support.forgery import Forger
+from tests.support.malicious_server import ALL_ATTACKS
+
+GRACE_S = 30
+# Each server count with its f.
+SIZES = ((5, 1), (5, 1), (5, 1), (6, 1), (9, 2))
+
+
+class TrusteeAttackElection(MaliciousElection):
+    """The trustees run from the start, and the reserve is empty at the opening."""
+
+    fills_reserve = False
+    add_leaving_devices = StandingElection.add_leaving_devices
+
+    def __init__(self, seed: int) -> None:
+        rng = Random(f"trustee-attacks/{seed}")
+        server_count, fault_limit = rng.choice(SIZES)
+        servers = rng.sample(range(server_count), rng.choice([0, fault_limit]))
+        probability = rng.choice([0.05, 0.15, 0.4])
+        attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
+        self.trustee_count = rng.choice(TRUSTEE_COUNTS)
+        super().__init__(seed, server_count, servers, attacks, GRACE_S, fault_limit)
+        self.start_trustees()
+
+
+def create_election(seed: int) -> TrusteeAttackElection:
+    """Return the election of `seed`."""
+    return TrusteeAttackElection(seed)
+
+
+def run_election(election: TrusteeAttackElection) -> None:
+    """Vote under faults, usually across a recovery, and require each depositor and each set."""
+    rng, world, manifest = election.rng, election.world, election.manifest
+    world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
+    injector, operators = DuplicateInjector(election), Operators(election)
+    if election.malicious_servers:
+        # A malicious gateway can delay a member beyond the promised stay.
+        election.fault_intervals_s.append((0, inf))
+        _forge_responses_to_trustees(election)
+    election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
+    election.wait_until(lambda: operators.has_backups, PROGRESS_TIMEOUT_S, "backup")
+    has_recovery = rng.random() < 0.7
+    # Across a recovery, a trustee that loses its disk counts like a malicious one.
+    max_faulty_count = min(
+        manifest.trustee_count - manifest.trustee_threshold, manifest.release_threshold - 1
+    )
+    faulty_trustees = rng.sample(election.trustees, max_faulty_count)
+    for trustee in faulty_trustees if rng.random() < 0.4 else ():
+        corrupt_trustee(election, trustee)
+    stale_trustees = faulty_trustees if has_recovery else election.trustees
+    create_trustee_faults = partial(TrusteeFaults, election, rng.choice([5, 30]), stale_trustees)
+
+    _vote_under_faults(election, injector, create_trustee_faults(), rng.choice([0, 6, 15]))
+    backup_s = world.now_s
+    # A set opens early if the close is so far that the reserve is spare, or in the last minute.
+    if close_delay_s := rng.choice([None, None, 55, 55, 30]):
+        election.schedule_close(close_delay_s)
+    _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(24, 40))
+    confirmed_ids: set[bytes] = set()
+    if has_recovery:
+        with suppress(TimeoutError):
+            world.run_until(lambda: list_entries(election, SetConfirmed), 90, poll_interval_s=0.1)
+        world.run_for(rng.choice([0, 0.3, 2]))
+        confirmed_ids = {
+            entry.set_id
+            for entry in list_entries(election, SetConfirmed)
+            if election.trustees[entry.trustee] not in faulty_trustees
+        }
+        _recover_ledger(election, operators, backup_s)
+    _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(12, 30))
+    world.run_for(5)
+    finish_election(election, PROGRESS_TIMEOUT_S)
+    _check_confirmed_sets(election, confirmed_ids)
+
+
+def _forge_responses_to_trustees(election: TrusteeAttackElection) -> None:
+    rng = Random(election.rng.getrandbits(64))
+    forger, probability = Forger(rng, election.manifest.server_count), rng.choice([0, 0.1, 0.9])
+
+    def forge_response(_method_name: str, response: object) -> object:
+        if isinstance(response, list | tuple):
+            return type(response)(forge_response(_method_name, item) for item in response)
+        if not isinstance(response, Record):
+            return response
+        forger.add_record(response)
+        return forger.mutate_record(response) if rng.random() < probability else response
+
+    for trustee in election.trustees:
+        trustee.network.rewrites = dict.fromkeys(election.malicious_servers, forge_response)
+
+
+def _vote_under_faults(
+    election: TrusteeAttackElection,
+    injector: DuplicateInjector,
+    trustee_faults: TrusteeFaults,
+    member_count: int,
+) -> None:
+    rng = election.rng
+    add_members(election, member_count, rng.choice([0.5, 3, 15]), may_vote_again=True)
+    if has_faults := rng.random() < 0.3:
+        injector.start_faults(mean_gap_s=rng.choice([1, 3]))
+    election.world.run_for(rng.uniform(3, 20))
+    if has_faults:
+        injector.heal_faults()
+    trustee_faults.heal_faults()
+
+
+def _recover_ledger(election: TrusteeAttackElection, operators: Operators, backup_s: float) -> None:
+    """A running trustee is a mirror, so only a recovery without any can drop a confirmed set."""
+    rng = election.rng
+    trustees, start_s = election.trustees, election.world.now_s
+    for trustee in trustees if rng.random() < 0.8 else rng.sample(trustees, len(trustees) - 1):
+        trustee.crash()
+    if rng.random() < 0.7:
+        operators.restore_backups(backup_s)
+    else:
+        operators.lose_disks()
+    election.wait_until(lambda: not election.ledger.is_recovering, PROGRESS_TIMEOUT_S, "recovery")
+    election.fault_intervals_s.append((start_s, election.world.now_s))
+    if rng.random() < 0.4:  # Members vote again before a trustee can restore their set.
+        for device in rng.sample(election.devices, rng.randint(1, 20)):
+            election.add_leaving_devices(1, 2, voter_index=device.row.voter_index)
+        election.world.run_for(rng.uniform(0, 10))
+    for trustee in trustees:
+        if trustee.host.runtime is None:
+            trustee.start()
+
+
+def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) -> None:
+    """Require each set that an honest trustee confirmed, unless a member is in another sum."""
+    state = election.get_state()
+    for set_id in sorted(set_ids):
+        if not state.deposits.is_set(set_id) and not any(
+            state.get_receipt_index(voter) is not None or state.deposits.is_exposed(voter)
+            for voter in election.deposits.sets[set_id].voter_indexes
+        ):
+            raise ViolationError("P1", f"the dropped set {set_id.hex()[:6]} was not restored")
