@@ -1,6 +1,6 @@
 """A deposit's verification, its void proof, and the evidence of a set."""
 
-from functools import cache
+from functools import cache, partial
 from itertools import combinations
 from random import Random
 
@@ -24,8 +24,10 @@ from ruvera.protocol.evidence import (
     verify_evidence,
     verify_set_draft,
 )
+from ruvera.protocol.join import prepare_join
 from ruvera.protocol.sizes import compute_max_device_frame_bytes
 from ruvera.serialization import encode
+from ruvera.simulator.behaviors import InvalidBallotDevice
 from tests.page.ballot_types import BALLOT_TYPES
 from tests.support.clusters import create_open_ledger
 from tests.support.deposit_ballots import (
@@ -105,6 +107,13 @@ def test_deposit_needs_the_key_of_its_voter():
         verify_as_holder(get_deposit(voter_key=SigningKey(bytes(32))))
 
 
+def test_voter_cannot_deposit_an_invalid_ballot(monkeypatch):
+    prepare_invalid_join = partial(prepare_join, ballot_class=InvalidBallotDevice._ballot_class)
+    monkeypatch.setattr("tests.support.deposit_ballots.prepare_join", prepare_invalid_join)
+    with pytest.raises(VerificationError, match="ballot"):
+        verify_as_holder(create_test_deposit(ELECTION, KEY, 0))
+
+
 def test_exposed_join_cannot_be_exclusive():
     verify_as_holder(get_deposit(exposure_count=1, is_exclusive=False))
     with pytest.raises(VerificationError, match="exclusive with exposure_count 1"):
@@ -166,6 +175,8 @@ def test_ledger_voids_only_the_deposit_of_the_proof():
         assert ledger.append_entry(entry).rejection == "verification_failed"
     assert ledger.append_entry(DepositVoided(0, 1, proof)).is_accepted
     assert [ledger.state.has_deposit(voter) for voter in (0, 1)] == [False, True]
+    record_test_deposits(ledger, create_test_deposit(election, key, 0, seed=1))
+    assert not ledger.state.has_deposit(0)
 
 
 def test_set_evidence_yields_the_sum_of_the_ballots():

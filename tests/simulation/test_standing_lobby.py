@@ -158,6 +158,22 @@ def test_an_outage_does_not_count_toward_the_abort(election):
     assert wait_for_entry(election, ClusterAborted, 40) - opened_s > 30 + 15
 
 
+def test_an_outage_does_not_count_toward_the_abort_after_f_changes_of_the_leader(election):
+    add_members(election, 8)
+    add_members(election, 12, vanish_at=0.2)
+    opened_s = wait_for_entry(election, ClusterOpened, 2)
+    servers = range(election.manifest.server_count)
+    election.world.run_for(1)
+    leader_host = election.world.hosts[election.find_leader()]
+    leader_host.pause()
+    election.world.run_for(3)
+    leader_host.resume()
+    unblock_links = election.world.block_links(servers, servers)
+    election.world.run_for(30)
+    unblock_links()
+    assert wait_for_entry(election, ClusterAborted, 40) - opened_s > 30 + 15
+
+
 def test_a_successor_saves_the_cluster_of_a_coordinator_that_ignores_it(election):
     starts = record_messages(election, StartCluster)
     election.world.message_filters.append(

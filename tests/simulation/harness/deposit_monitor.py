@@ -98,6 +98,7 @@ class DepositMonitor:
             if voters and (voters := voters - self._election.list_voters_at_risk()):
                 raise ViolationError("P2", f"voters {sorted(voters)} are in two peer sums")
             summed_voters |= cluster.certified_voters
+        summed_voters -= self._election.list_voters_at_risk()
         for open_set in self.sets.values():
             members = (self.deposits[member.digest] for member in open_set.members)
             count = sum(
