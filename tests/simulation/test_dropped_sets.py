@@ -120,6 +120,22 @@ def test_counted_set_returns_although_its_deposits_were_dropped(election, repeat
     assert not election.get_state().deposits.list_uncounted()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a device repeats its fallback deposit although a recovery has dropped the reserve",
+)
+def test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve(election):
+    election.schedule_close(1500)
+    snapshots = create_snapshots(election)
+    add_depositors(election, 12)
+    devices = election.add_devices(11, spread_s=1, rtt_ms=70.0, choice=NO)
+    election.wait_until(lambda: all(item.deposit_s for item in devices), 10, "deposits")
+    recover_from_snapshots(election, snapshots)
+    election.wait_until(lambda: election.get_state().deposits.waiting_count == 11, 30, "deposits")
+    assert wait_for_counts(election, election.trustees) == (0, 11)
+
+
 def test_limit_set_cannot_return_once_a_member_has_another_code(election):
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 12)

@@ -27,6 +27,13 @@ def test_promises_hold_without_further_voters(seed: int) -> None:
         assert election.fault_names and election.timely_voter_counts
 
 
+@pytest.mark.parametrize("seed", [2, 5, 7])
+def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
+    report = run_seed(seed, scenario_name="trustees")
+    assert report.failure is None
+    assert report.statistics["fault.recover_ledger"]
+
+
 def test_seed_reproduces_in_a_process_with_another_hash_seed() -> None:
     process = subprocess.run(
         [sys.executable, "-m", "tests.simulation.run", "--first-seed", "12"],

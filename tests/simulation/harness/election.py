@@ -4,10 +4,12 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager, ExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 from random import Random
 from typing import Any
+
+from msgspec import structs
 
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import CastProgress, VoterClient
@@ -131,6 +133,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
     # If there are any, they replace the one question with `option_count` options.
     questions: tuple[Question, ...] = ()
     trustee_count = 4
+    has_trustee_key = False
     fills_reserve = True
 
     def __init__(
@@ -144,6 +147,9 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.configuration = _create_configuration(
             server_count, option_count, grace_s, fault_limit, self.questions, self.trustee_count
         )
+        if self.has_trustee_key:
+            manifest = structs.replace(self.configuration.manifest, has_trustee_key=True)
+            self.configuration = replace(self.configuration, manifest=manifest)
         self.manifest = self.configuration.manifest
         self.rng = Random(f"election/{seed}")
         self.world = World(
@@ -163,6 +169,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.trustees: list[SimulatedTrustee] = []
         self._exit_stack = ExitStack()
         self.sockets: list[DeviceSocket] = []
+        self.marked_voters: set[int] = set()  # for whom the officer has submitted a postal mark
+        self.paper_counts: tuple[int, ...] = ()  # of one question, once the officer has entered any
         self.fault_names: list[str] = []
         self.fault_intervals_s: list[tuple[float, float]] = []
         self.timely_voter_counts: Counter[str] = Counter()  # by outcome, once there is a result

@@ -79,7 +79,7 @@ def finish_election(
     devices = [*election.devices, *election.reserve_devices]
     histories = [_build_history(index, device) for index, device in enumerate(devices)]
     violations = check_history(
-        [_erase_dropped_receipt(election, item) for item in histories],
+        [_erase_excused_outcome(election, item) for item in histories],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
@@ -135,9 +135,10 @@ def _is_receipt_dropped(election: SimulatedElection, history: DeviceHistory) -> 
     )
 
 
-def _erase_dropped_receipt(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
-    is_dropped = _is_receipt_dropped(election, history)
-    return replace(history, outcome="vote_again") if is_dropped else history
+def _erase_excused_outcome(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
+    is_postal = history.reason == "postal" and history.voter_index in election.marked_voters
+    is_excused = is_postal or _is_receipt_dropped(election, history)
+    return replace(history, outcome="vote_again") if is_excused else history
 
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:
@@ -174,6 +175,8 @@ def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[Ser
     results = []
     for host in hosts:
         counts = list(map(list, host.program.context.state.tally.counts))
+        for option, paper_count in enumerate(election.paper_counts):
+            counts[0][option] -= paper_count
         results.append(ServerResult(host.index, counts if election.questions else counts[0]))
     return results
 

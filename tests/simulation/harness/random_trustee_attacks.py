@@ -11,6 +11,7 @@ from tests.simulation.harness.final_checks import finish_election
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.operators import Operators
+from tests.simulation.harness.postal_officer import PostalOfficer, check_postal_voters
 from tests.simulation.harness.random_attacks import PROGRESS_TIMEOUT_S, DuplicateInjector
 from tests.simulation.harness.random_standing import (
     TRUSTEE_COUNTS,
@@ -41,6 +42,7 @@ class TrusteeAttackElection(MaliciousElection):
         probability = rng.choice([0.05, 0.15, 0.4])
         attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
         self.trustee_count = rng.choice(TRUSTEE_COUNTS)
+        self.has_trustee_key = rng.random() < 0.3
         super().__init__(seed, server_count, servers, attacks, GRACE_S, fault_limit)
         self.start_trustees()
 
@@ -61,6 +63,10 @@ def run_election(election: TrusteeAttackElection) -> None:
         _forge_responses_to_trustees(election)
     election.wait_until(election.fetch_election_key, PROGRESS_TIMEOUT_S, "election key")
     election.wait_until(lambda: operators.has_backups, PROGRESS_TIMEOUT_S, "backup")
+    if election.has_trustee_key:
+        election.fault_names.append("trustee_key")
+    if rng.random() < 0.3:
+        PostalOfficer(election)
     has_recovery = rng.random() < 0.7
     # Across a recovery, a trustee that loses its disk counts like a malicious one.
     max_faulty_count = min(
@@ -93,6 +99,7 @@ def run_election(election: TrusteeAttackElection) -> None:
     world.run_for(5)
     finish_election(election, PROGRESS_TIMEOUT_S)
     _check_confirmed_sets(election, confirmed_ids)
+    check_postal_voters(election)
 
 
 def _forge_responses_to_trustees(election: TrusteeAttackElection) -> None:

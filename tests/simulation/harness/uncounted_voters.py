@@ -24,6 +24,7 @@ def classify_voters(election: SimulatedElection) -> dict[int, str]:
     """Return "counted" or the cause of the loss, for each voter who is promised to be counted."""
     state, devices = election.get_state(), [*election.reserve_devices, *election.devices]
     voters = {item.row.voter_index for item in devices if _has_stayed(election, item)}
+    voters.difference_update(state.amendments.postal_voters)
     reserve_cause = _explain_short_reserve(election, len(voters))
     voters -= {item.row.voter_index for item in devices if item.row.behavior != "honest"}
 
@@ -42,7 +43,7 @@ def _has_stayed(election: SimulatedElection, device: SimulatedDevice) -> bool:
     row = device.row
     if device.deposit_s is not None or device.has_receipt:
         return True
-    if device.result is not None and device.result.reason in ("wrong_code", "not_open"):
+    if device.result is not None and device.result.reason in ("wrong_code", "not_open", "postal"):
         return False
     if row.vanish_at is not None or row.arrival_s >= election.close_s:
         return False
