@@ -33,7 +33,7 @@ from tests.support.ledgers import open_ledger
 
 SERVER_INDEX = 1
 ROUND_SIZE = 140
-PROBE_INTERVAL_S = 0.005
+PROBE_INTERVAL_S = 0.02
 OBSERVATION_S = 3
 START_TIMEOUT_S = 120
 

@@ -313,7 +313,7 @@ class DepositMachine(RuleBasedStateMachine):
         root = ledger.tree.get_root(size)
         snapshot = run_snapshot_writer(ledger.follower.create_snapshot(root))
         ledger.follower = ElectionMachine(ledger.manifest, SECRET)
-        assert ledger.follower.restore_snapshot(snapshot, root, ledger.log.__getitem__)
+        assert ledger.follower.load_snapshot(snapshot)(root, ledger.log.__getitem__)
         for payload, verdict in ledger.log[size:]:
             ledger.follower.append(payload, verdict)
 

@@ -23,6 +23,7 @@ from tests.support.ledgers import (
 
 ELECTION = create_test_election(5, 40, option_count=3)
 
+ROOT = bytes(range(32))
 SECRET = b"secret"
 
 
@@ -99,11 +100,9 @@ def test_snapshot_ignores_the_entries_that_commit_before_its_writer_runs(ledger)
         for pair in ledger.log:
             machine.append(*pair)
         machine.commit(size)
-        writer, expected = machine.create_snapshot(b"root"), deepcopy(machine.committed)
+        writer, expected = machine.create_snapshot(ROOT), deepcopy(machine.committed)
         machine.commit(machine.size)
-        assert restored.restore_snapshot(
-            run_snapshot_writer(writer), b"root", ledger.log.__getitem__
-        )
+        assert restored.load_snapshot(run_snapshot_writer(writer))(ROOT, ledger.log.__getitem__)
         assert get_state_fields(restored.committed) == get_state_fields(expected)
 
 
@@ -111,8 +110,8 @@ def test_voter_table_of_several_pieces_is_restored():
     manifest, voter = replace(ELECTION.manifest, roll_size=600_000), 599_999
     machine, restored = ElectionMachine(manifest, SECRET), ElectionMachine(manifest, SECRET)
     machine.committed.voters.reserve_voters(b"cluster", [0, voter])
-    snapshot = run_snapshot_writer(machine.create_snapshot(b"root"))
-    assert restored.restore_snapshot(snapshot, b"root", [].__getitem__)
+    snapshot = run_snapshot_writer(machine.create_snapshot(ROOT))
+    assert restored.load_snapshot(snapshot)(ROOT, [].__getitem__)
     assert restored.committed.get_reserving_cluster(voter) == b"cluster"
     assert get_state_fields(restored.committed) == get_state_fields(machine.committed)
 
@@ -126,6 +125,16 @@ def test_snapshot_of_another_ledger_server_or_release_is_ignored(ledger, monkeyp
         assert restart_machine(store) == expected
     store_snapshot(store, *read_snapshot(write_ledger(open_ledger(ELECTION).log, 5)))
     assert restart_machine(store) == expected
+
+
+def test_snapshot_is_decoded_before_the_first_slice(ledger, monkeypatch):
+    store, machine = write_ledger(ledger.log, 20), ElectionMachine(ELECTION.manifest, SECRET)
+    store.flush_writes()
+    log = Log(ELECTION.manifest, store, machine)
+    monkeypatch.delattr("ruvera.ledger.snapshot.SnapshotCodec.decode_state")
+    while not machine.size:
+        log.replay_slice()
+    assert machine.size == 20
 
 
 def test_replaced_entry_under_a_snapshot_stops_the_server(ledger):

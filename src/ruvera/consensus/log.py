@@ -79,10 +79,13 @@ class StateMachine(Protocol):
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return the writer of a snapshot of the entries now committed, whose root is `root`."""
 
-    def restore_snapshot(
-        self, snapshot: memoryview, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
-    ) -> bool:
-        """Commit the entries under `root` at once, unless `snapshot` is not valid for them."""
+    def load_snapshot(
+        self, snapshot: memoryview
+    ) -> Callable[[bytes, Callable[[int], tuple[bytes, bytes]]], bool]:
+        """Decode `snapshot`, and return `restore(root, read_entry)`.
+
+        That commits the entries under `root` at once, unless `snapshot` is not valid for them.
+        """
 
 
 class Log:
@@ -103,7 +106,9 @@ class Log:
         self._cache: deque[LogRecord] = deque()
         self._unsynced_count = 0
         self._stored_checkpoint_sizes: list[int] = []
-        self._snapshot_size = 0
+        # Decoding takes up to 0.3 s and cannot be sliced, so it precedes the server's listening.
+        self._snapshot_size, snapshot = store.read_snapshot()
+        self._restore_state = machine.load_snapshot(snapshot) if self._snapshot_size else None
         # How many stored entries the state machine has, or None until all of them are verified.
         self._replayed_size: int | None = None
 
@@ -360,11 +365,10 @@ class Log:
             (record,) = self.read_records(index, index + 1)
             return record.payload, record.verdict
 
-        size, snapshot = self._store.read_snapshot()
-        is_restored = 0 < size <= self.committed_size and self._machine.restore_snapshot(
-            snapshot, self.get_root(size), read_entry
-        )
-        return size if is_restored else 0
+        size, restore_state, self._restore_state = self._snapshot_size, self._restore_state, None
+        if restore_state is None or size > self.committed_size:
+            return 0
+        return size if restore_state(self.get_root(size), read_entry) else 0
 
     def _is_recovered(self, view: View) -> bool:
         manifest, term, index = self._manifest, view.term, view.base.size + 1

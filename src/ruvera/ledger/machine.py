@@ -139,17 +139,27 @@ class ElectionMachine(EntryPublisher):
             return lambda _write: None
         return partial(self._codec.write_state, self.committed.create_copy(), root)
 
-    def restore_snapshot(
-        self, snapshot: memoryview, root: bytes, read_entry: Callable[[int], tuple[bytes, bytes]]
-    ) -> bool:
-        """Commit the entries under `root` at once, unless `snapshot` is not valid for them.
+    def load_snapshot(
+        self, snapshot: memoryview
+    ) -> Callable[[bytes, Callable[[int], tuple[bytes, bytes]]], bool]:
+        """Decode `snapshot`, and return `restore(root, read_entry)`.
 
+        That commits the entries under `root` at once, unless `snapshot` is not valid for them.
         `read_entry(index)` returns the payload and the verdict of one of them.
         """
+        decoded = self._codec.decode_state(snapshot) if self._codec else None
+        return partial(self._restore_state, *decoded) if decoded else lambda *_: False
+
+    def _restore_state(
+        self,
+        state: ElectionState,
+        state_root: bytes,
+        root: bytes,
+        read_entry: Callable[[int], tuple[bytes, bytes]],
+    ) -> bool:
         if self.size:
             raise InvariantError(f"cannot restore a snapshot after {self.size} entries")
-        state = self._codec.decode_state(snapshot, root) if self._codec else None
-        if state is None:
+        if state_root != root:
             return False
         self.committed, self._speculative = state, None
         for index in state.list_retained_indexes():

@@ -44,15 +44,16 @@ class SnapshotCodec:
         pickler = pickle.Pickler(SimpleNamespace(write=write_data), protocol=5)
         pickler.dispatch_table = {array: _reduce_array}
         pickler.dump(state)
-        write(self._compute_mac(data_hash.digest(), root))
+        write(root + self._compute_mac(data_hash.digest(), root))
 
-    def decode_state(self, snapshot: memoryview, root: bytes) -> ElectionState | None:
-        """Return the state in `snapshot`, or None unless `write_state` made it for `root`."""
-        data, mac = snapshot[:-DIGEST_SIZE], snapshot[-DIGEST_SIZE:]
+    def decode_state(self, snapshot: memoryview) -> tuple[ElectionState, bytes] | None:
+        """Return the state and the root in `snapshot`, or None unless `write_state` made it."""
+        data, trailer = snapshot[: -2 * DIGEST_SIZE], bytes(snapshot[-2 * DIGEST_SIZE :])
+        root, mac = trailer[:DIGEST_SIZE], trailer[DIGEST_SIZE:]
         if not hmac.compare_digest(mac, self._compute_mac(sha256(data).digest(), root)):
             return None
         state: ElectionState = pickle.loads(data)
-        return state
+        return state, root
 
     def _compute_mac(self, data_digest: bytes, root: bytes) -> bytes:
         message = hash_fields("snapshot", root, data_digest)

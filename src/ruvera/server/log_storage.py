@@ -67,6 +67,8 @@ class LogStorage:
         self._values: dict[bytes, bytes] = {}
         self._tail_index = 0  # Blocks hold the earlier records.
         self._tail: list[bytes] = []
+        # The first index and the records of the last block read, which a scan reads repeatedly.
+        self._cached_block: tuple[int, list[bytes]] = (0, [])
         self._is_tail_compacted = False
         self._is_first_transaction = True
         self._write_file: Callable[[], None] | None = None
@@ -149,13 +151,18 @@ class LogStorage:
             )
         if first_index < self._tail_index:
             self._tail_index, self._tail = self._read_block(first_index)
+            self._cached_block = (0, [])
         self._tail[first_index - self._tail_index :] = records
 
     def _read_block(self, index: int) -> tuple[int, list[bytes]]:
         """Return the first index and the records of the block that holds record `index`."""
+        first_index, block = self._cached_block
+        if first_index <= index < first_index + len(block):
+            return first_index, block
         for key, value in self._scan_rows(Table.LOG, (index + 1).to_bytes(_INDEX_BYTES), 1):
             block = _decode(_BLOCK_DECODER, value)
             if 0 <= (first_index := int.from_bytes(key) - len(block)) <= index:
+                self._cached_block = first_index, block
                 return first_index, block
         raise CorruptLogError(f"entry {index} is missing")
 

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 SUBTOTALS_PER_TICK = 160
 # The first scan is faster, because an operator waits for it before replacing another disk.
-FIRST_SCAN_SUBTOTALS_PER_TICK = 800
+FIRST_SCAN_SUBTOTALS_PER_TICK = 4000
 MAX_CONCURRENT_FETCH_COUNT = 64
 # Their responses fit into the send buffer of one holder.
 MAX_CONCURRENT_FETCH_BYTES = 8 * 2**20
