@@ -1,6 +1,6 @@
 """The roll of a server or trustee, whose Merkle tree is recomputed only once.
 
-Recomputing it takes 40 times as long as hashing the file in chunks. So the first use verifies the
+Recomputing it takes 30 times as long as hashing the file in chunks. So the first use verifies the
 tree, and caches a digest of the file in the key directory. A later start recomputes only that
 digest, and verifies the tree again unless it matches.
 
