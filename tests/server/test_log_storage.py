@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from ruvera.errors import InvariantError
 from ruvera.runtime import DeleteRange, Put, PutLogValue, ReplaceRecords, Table
 from ruvera.server.log_file import FIRST_FRAME_OFFSET, PAGE_BYTES, CorruptLogError
+from ruvera.server.log_storage import BLOCK_BYTES
 from tests.simulation.harness.disk import Disk, MemoryFile
 
 ROUND_COUNT = 3
@@ -173,3 +174,20 @@ def test_random_transactions_are_atomic_across_power_losses(seed):
         assert expected in outcomes
         index, limit = rng.randrange(len(records) + 2), rng.randrange(50)
         assert disk.read_records(index, limit) == expected[0][index : index + limit]
+
+
+def test_read_after_a_replacement_ignores_the_cached_block():
+    disk, compaction = create_disk(), Put(Table.METADATA, b"term", b"1")
+    disk.write([ReplaceRecords(ROUND_COUNT, [b"last"]), compaction])
+    disk.write([PutLogValue(b"lock", b"new lock")])
+    assert disk.read_records(0, 1) == RECORDS[:1]
+    disk.write([ReplaceRecords(1, [b"first replacement"])])
+    disk.write([ReplaceRecords(2, [bytes(BLOCK_BYTES), b"next block"]), compaction])
+    disk.write([ReplaceRecords(4, [b"tail"])])
+    disk.write([ReplaceRecords(3, [b"second replacement"]), compaction])
+    disk.write([PutLogValue(b"lock", b"old lock")])
+    expected = [RECORDS[0], b"first replacement", bytes(BLOCK_BYTES), b"second replacement"]
+    assert disk.read_records(0, 10) == expected
+    assert [disk.read_records(index, 1)[0] for index in (3, 0, 2, 1)] == [
+        expected[index] for index in (3, 0, 2, 1)
+    ]
