@@ -43,7 +43,7 @@ def run_election(election: SimulatedElection) -> None:
     injector.heal_faults()
     election.wait_until_open(RECOVERY_TIMEOUT_S)
     _serve_remaining_voters(election)
-    if rng.random() < 0.2:
+    if rng.random() < 0.2 and election.ledger.subtotals:  # All voters may have deposited.
         misbehaviors.resubmit_counted_ballots(election)
 
     _close_under_faults(election, injector)
