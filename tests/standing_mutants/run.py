@@ -65,6 +65,11 @@ def main() -> int:
     parser.add_argument("names", nargs="*", default=list(MUTANTS))
     parser.add_argument("--processes", type=int, default=4)
     options, survivor_count = parser.parse_args(), 0
+    # A test that fails without a mutant would catch every one.
+    node_ids = sorted({f"tests/{MUTANTS[name].test}" for name in options.names})
+    subprocess.run(
+        [sys.executable, "-m", "pytest", "-q", *node_ids], cwd=ROOT_DIRECTORY, check=True
+    )
     with ThreadPoolExecutor(options.processes) as executor:
         failures = executor.map(find_failure, [MUTANTS[name] for name in options.names])
         for name, failure in zip(options.names, failures, strict=True):
