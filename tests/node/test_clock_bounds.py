@@ -98,3 +98,23 @@ def test_outages_and_the_end_of_the_grace_are_true_under_random_clocks(seed):
         assert last_admission_s <= state.max_grace_end_s
     grace_sample_count = sum(item >= state.closes_at_s for item in recorder.admission_times_s)
     assert grace_sample_count * SAMPLE_INTERVAL_S >= GRACE_S - TOLERANCE_S
+
+
+@pytest.mark.parametrize(("server_count", "remaining_grace_s"), [(5, 0.3), (9, 1.0)])
+def test_upper_bound_covers_a_suspension_of_all_machines_at_the_end_of_the_grace(
+    server_count, remaining_grace_s
+):
+    close_s, grace_s, suspension_s = 30, 10, 100
+    ceremony = Ceremony(server_count, 0, close_s, grace_s=grace_s, open_s=10)
+    world = ceremony.world
+    world.run_for(close_s + grace_s - remaining_grace_s)
+    for host in ceremony.hosts:
+        host.pause()
+    world.run_for(suspension_s)
+    for host in ceremony.hosts:
+        host.runtime._monotonic_origin_s -= suspension_s  # A suspension stops this clock.
+        host.resume()
+    server, resumed_at_s = ceremony.wait_for_leader(), START_WALL_TIME_S + world.now_s
+    assert not server.clock.has_grace_expired()
+    world.run_until(lambda: server.state.phase is Phase.DECRYPTED, 120)
+    assert resumed_at_s <= server.state.max_grace_end_s <= resumed_at_s + 70

@@ -96,6 +96,8 @@ class MajorityTime:
         self._poll_index = context.runtime.server_index
         self._stepped_servers: set[int] = set()
         self._fast_poll_until_s = -inf
+        # Until then, a reading may predate the last step of this server's clock.
+        self._own_step_expires_at_s = -inf
         # By server, `sent_at_s` of the last additional poll.
         self._fast_poll_times_s: dict[int, float] = {}
         self._read_own_clock()
@@ -124,6 +126,15 @@ class MajorityTime:
     def get_max_time_s(self) -> float:
         """Return a time that has not passed whichever minority is wrong, or else inf."""
         return self.get_passed_time_s() + self.uncertainty_s if self.uncertainty_s < inf else inf
+
+    def read_max_time_s(self) -> float:
+        """Return `get_max_time_s` or, after a step of this server's clock, that clock if later.
+
+        A suspension stops the monotonic clock, so all earlier readings are then too low.
+        """
+        self._read_own_clock()
+        has_stepped = self._runtime.get_monotonic_s() < self._own_step_expires_at_s
+        return max(self.get_max_time_s(), self._runtime.get_wall_time_s() if has_stepped else -inf)
 
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
@@ -239,6 +250,8 @@ class MajorityTime:
             self._stepped_servers.clear()
             duration_s = LASTING_READING_COUNT * FAST_TURN_S
             self._fast_poll_until_s = self._runtime.get_monotonic_s() + duration_s
+        if server == self._runtime.server_index:
+            self._own_step_expires_at_s = self._fast_poll_until_s
 
     def _find_confirmed_offset_s(self) -> float | None:
         """Return the time of f + 1 peers that confirm it. They may know stopped servers' clocks."""

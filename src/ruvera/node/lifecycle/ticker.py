@@ -129,9 +129,11 @@ class Ticker:
 
     def _list_end_drafts(self) -> Iterator[StatementDraft]:
         """State a time that follows the commit of GraceEnded, and therefore every admission."""
-        state, max_time_s = self._context.state, self._time.get_max_time_s()
+        state = self._context.state
         is_due = state.max_grace_end_s is None and state.phase is not Phase.DECRYPTED
-        if is_due and state.grace_ended_at_s is not None and max_time_s < inf:
+        if not is_due or state.grace_ended_at_s is None:
+            return
+        if (max_time_s := self._time.read_max_time_s()) < inf:
             step_count = max(max_time_s - state.grace_ended_at_s, 0.0) // GRACE_END_RESOLUTION_S + 1
             max_end_ms = convert_to_ms(state.grace_ended_at_s + step_count * GRACE_END_RESOLUTION_S)
             yield StatementDraft(GraceEndBounded(state.recovery_digest, max_end_ms), True, inf)
