@@ -6,7 +6,13 @@ from math import inf
 import pytest
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
-from ruvera.election.entries import ClusterOpened, GraceTicked, VotingTicked, encode_entry
+from ruvera.election.entries import (
+    ClusterOpened,
+    GraceTicked,
+    VotingTicked,
+    compute_opening_digest,
+    encode_entry,
+)
 from ruvera.ledger import ticks
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
@@ -14,7 +20,7 @@ from ruvera.node.lifecycle.statements import StatementBatch
 from ruvera.node.submission import sign_entry
 from tests.node.ceremony import Ceremony
 from tests.simulation.harness.world import START_WALL_TIME_S
-from tests.support.ledgers import add_statements
+from tests.support.ledgers import add_statements, sign_as_servers
 
 TOLERANCE_S = 4
 
@@ -448,8 +454,14 @@ def run_with_submissions(ceremony, duration_s):
     """Submit an opening without voters every 0.2 s, so that the ledger writes."""
     context = ceremony.hosts[0].program.context
     for _ in range(round(duration_s / 0.2)):
-        opening = ClusterOpened(ceremony.rng.randbytes(32), 0, (), ())
-        context.replica.submit(encode_entry(sign_entry(context, opening)))
+        cluster_id = ceremony.rng.randbytes(32)
+        digest = compute_opening_digest(context.manifest.digest, cluster_id, (), ())
+        attesters = range(context.manifest.fault_limit + 1)
+        attestations = sign_as_servers(ceremony.election, digest, attesters)
+        opening = ClusterOpened(cluster_id, 0, (), (), attestations=attestations)
+        payload = encode_entry(sign_entry(context, opening))
+        assert context.machine.is_admissible(payload)
+        context.replica.submit(payload)
         ceremony.world.run_for(0.2)
 
 
