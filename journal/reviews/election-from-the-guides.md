@@ -1,7 +1,7 @@
 # An election from the guides: postal votes, cancelling and the trustees' key part
 
 A model that wrote none of the code read only the README and `docs/`, and acted as the officer, operators and trustees of a cooperative.
-Each election had 60 members, the four questions of `examples/annual-meeting.toml`, five servers of one operator, and four trustees with a key part.
+Each election had 60 members, the four questions of `examples/annual-meeting.toml` (but for G), five servers of one operator, and four trustees with a key part.
 All ran on loopback, on four shared cores, with a grace of 10 to 30 s. Each was run once.
 
 **No count was wrong, and no data was lost.** No step needed a script; shell loops only repeated commands, and Playwright clicked in Chromium.
@@ -10,12 +10,13 @@ All ran on loopback, on four shared cores, with a grace of 10 to 30 s. Each was 
 
 | Election | What was done | Outcome |
 | --- | --- | --- |
-| A | `deployment check`, 60 invitations, a reminder and 5 reissues by `ruvera mail` to aiosmtpd. 26 members deposited by command and left. One did so in Chromium, which closed 3 s after the cast, and got the receipt from the link after the close. 6 encrypted paper ballots. Certificate, and erasure of one server's and one trustee's keys. | All 16 counts equal the ballots. |
+| A | `deployment check` before the key, which named the missing trustees. 60 invitations, a reminder and 5 reissues by `ruvera mail` to aiosmtpd. 26 members deposited by command and left. One did so in Chromium, which closed 3 s after the cast, and got the receipt from the link after the close. 6 encrypted paper ballots. Certificate, and erasure of one server's and one trustee's keys. | All 16 counts equal the ballots. |
 | B | 17 deposits, and 13 public paper ballots of 15 postal voters | All 16 counts equal the ballots. |
 | C | 12 deposits, then a cancellation, its certificate, and erasure of one server's and one trustee's keys | Nothing was decrypted. |
 | D | 3 deposits and 12 paper ballots | The paper ballots alone count, as documented. |
 | E | 12 deposits and a cancellation | Nothing was decrypted. |
 | F | 3 deposits and 6 paper ballots | Nothing counts, and the result gives both numbers. |
+| G | After the fixes: a passing `deployment check`, and 13 motions with 7 of 26 candidates. 10 deposits by command, and one in Chromium as in A. The operators waived the paper ballots. | All 65 counts equal the ballots. |
 
 ## Attempts to get a wrong answer
 
@@ -66,4 +67,4 @@ These are wordings and conveniences. None has an expected-failure test.
 
 ## Not tried
 
-A page on HTTPS, and so the check of a published page; SMTP with TLS; a completed waiver; peer clusters beside postal marks; the ballot of 13 motions and 26 candidates.
+A page on HTTPS, and so the check of a published page; SMTP with TLS; peer clusters beside postal marks.
