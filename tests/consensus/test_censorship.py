@@ -123,3 +123,51 @@ def test_complaint_does_not_interrupt_a_long_catch_up():
     cluster.deliver_message(liar, victim, IgnoredEntry(b"entry"))
     cluster.world.run_for(CENSORSHIP_AGE_S - COMPLAINT_AGE_S + 1)
     assert cluster.get_replica(victim).leader_index == leader
+
+
+def start_cluster_with_slow_disks():
+    """Return a cluster in which a commit takes longer than a complaint leaves the leader."""
+    cluster = start_cluster(5)
+    for fsync_s in (0.5, 1, 1.5, 2, 2.5):
+        for host in cluster.hosts:
+            host.extra_fsync_s = fsync_s
+        run_steady_submissions(cluster, 10)
+    return cluster
+
+
+def run_steady_submissions(cluster, duration_s):
+    for _ in range(2 * int(duration_s)):
+        cluster.get_replica(cluster.find_leader()).submit(cluster.create_payload())
+        cluster.world.run_for(0.5)
+
+
+FALSE_COMPLAINT_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K299: a complaint leaves 7 s for the commit"
+)
+
+
+@pytest.mark.parametrize("is_committed", [True, pytest.param(False, marks=FALSE_COMPLAINT_BUG)])
+def test_complaint_makes_nobody_suspect_a_leader_with_slow_disks(is_committed, caplog):
+    cluster = start_cluster_with_slow_disks()
+    complainer, *receivers = cluster.list_followers()
+    if is_committed:
+        cluster.get_replica(cluster.find_leader()).submit(b"entry")
+        servers = [cluster.hosts[index].program for index in receivers]
+        while not all(server.has_committed(b"entry") for server in servers):
+            run_steady_submissions(cluster, 1)
+    for receiver in receivers:
+        cluster.deliver_message(complainer, receiver, IgnoredEntry(b"entry"))
+    run_steady_submissions(cluster, CENSORSHIP_AGE_S - COMPLAINT_AGE_S + 1)
+    assert "ignored an entry" not in caplog.text
+
+
+def test_earlier_commit_of_an_entry_does_not_excuse_its_censorship():
+    cluster = start_cluster_with_malicious_leader(5)
+    leader, victim = cluster.find_leader(), cluster.list_followers()[0]
+    cluster.get_replica(victim).submit(b"censored")
+    cluster.world.run_for(1)
+    assert b"censored" in cluster.committed_indexes
+    cluster.attacks[leader].add(Attack.CENSOR)
+    cluster.get_replica(victim).submit(b"censored")
+    cluster.world.run_for(CENSORSHIP_AGE_S + 3)
+    assert cluster.find_leader() != leader

@@ -4,7 +4,7 @@ A follower passes an ignored entry to all servers, which submit it themselves. E
 suspects the leader only on its own evidence, and a false complaint merely commits an entry.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass
 from math import inf
 
@@ -20,6 +20,7 @@ from ruvera.errors import VerificationError
 MIN_ROUND_ENTRIES_TO_DEFER = 20
 MAX_DEFERRED_PAYLOADS = 16
 MAX_WATCHED_PAYLOADS = 1024
+MAX_RECENT_ENTRIES = 4096
 # The ages of an uncommitted submission at which it is sent again, sent to all, and deposes.
 RESEND_AGE_S = 5.0
 COMPLAINT_AGE_S = 8.0
@@ -46,6 +47,8 @@ class _Watch:
     age_s: float
     resend_age_s: float
     relay_age_s: float = inf
+    # The entries that committed here between the origin's submission and its complaint.
+    recent_indexes: range = range(0)
 
 
 class Submissions:
@@ -56,6 +59,8 @@ class Submissions:
         self._watches: dict[bytes, _Watch] = {}
         self._leader = context.term_owner
         self._checked_size = 0
+        # The committed size at each tick of the last COMPLAINT_AGE_S.
+        self._recent_sizes = deque([0], round(COMPLAINT_AGE_S / TICK_INTERVAL_S))
         self._next_complaint_s = -inf
         # Summed over terms, so that leaders gain nothing by replacing each other in time.
         self._ignored_time_s: defaultdict[int, float] = defaultdict(float)
@@ -77,7 +82,10 @@ class Submissions:
         if all(watch.origin != sender for watch in self._watches.values()):
             # After a random delay, most servers see the entry commit before they submit it.
             delay_s = self._context.runtime.rng.uniform(0, REPEAT_INTERVAL_S)
-            self._add_watch(payload, _Watch(sender, COMPLAINT_AGE_S, COMPLAINT_AGE_S + delay_s))
+            watch = _Watch(sender, COMPLAINT_AGE_S, COMPLAINT_AGE_S + delay_s)
+            recent_indexes = range(self._recent_sizes[0], self._checked_size)
+            watch.recent_indexes = recent_indexes[-MAX_RECENT_ENTRIES:]
+            self._add_watch(payload, watch)
 
     def handle_tick(self) -> None:
         """Age the uncommitted submissions, but only while a leader could have received them."""
@@ -117,13 +125,23 @@ class Submissions:
             for record in log.read_records(self._checked_size, log.committed_size):
                 self._watches.pop(record.payload, None)
         self._checked_size = log.committed_size
+        self._recent_sizes.append(log.committed_size)
+
+    def _has_committed_before_watch(self, payload: bytes, watch: _Watch) -> bool:
+        indexes = watch.recent_indexes
+        records = self._context.log.read_records(indexes.start, indexes.stop)
+        return any(record.payload == payload for record in records)
 
     def _age_watches(self) -> None:
         context = self._context
         now_s = context.clock.get_time_s()
-        for payload, watch in self._watches.items():
+        for payload, watch in list(self._watches.items()):
             watch.age_s += TICK_INTERVAL_S
             if watch.age_s >= CENSORSHIP_AGE_S:
+                # Checked only now, so that false complaints cause no reads of the log.
+                if self._has_committed_before_watch(payload, watch):
+                    del self._watches[payload]
+                    continue
                 self._watches = {}
                 context.suspect_leader(f"it has ignored an entry for {CENSORSHIP_AGE_S:.0f} s")
                 return
