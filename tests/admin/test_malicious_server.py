@@ -145,15 +145,14 @@ async def test_one_server_cannot_deny_a_receipt(ledger, bodies):
             await api.get_receipt(4)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnreachableError, reason="K37: a receipt needs f + 1 servers"
-)
-async def test_receipt_is_found_if_one_server_denies_it_and_one_has_it(ledger, bodies):
+async def test_look_up_fails_if_one_server_denies_the_receipt_and_one_has_it(ledger, bodies):
+    """The limit K37: a receipt needs f + 1 servers."""
     ledger.count_ballots(range(10))
     receipt = create_receipt(ledger, 3)
     bodies["/v1/receipts/3"] = [NO_RECEIPT, NOT_READY, receipt]
     async with ApiClient(ledger.manifest) as api:
-        assert await api.get_receipt(3) == receipt
+        with pytest.raises(UnreachableError):
+            await api.get_receipt(3)
 
 
 async def test_one_server_cannot_present_a_dropped_receipt(ledger, bodies, run_command):

@@ -42,13 +42,15 @@ def test_resumed_server_acknowledges_few_of_its_queued_heartbeats():
     assert all(cluster.get_replica(server).is_live for server in servers)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="K7: a restarted server cannot prove its disk current"
-)
-def test_bare_quorum_resumes_after_one_restart():
+def test_bare_quorum_resumes_after_one_restart_only_with_another_server():
+    """The limit K7: a restarted server cannot prove its disk current."""
     cluster = start_cluster(6)
     restarted, *lost = cluster.list_followers()[:3]
     cluster.crash_servers(lost)
     cluster.commit_payloads()
     cluster.restart_servers([restarted])
+    with pytest.raises(TimeoutError):
+        cluster.wait_until_live(timeout_s=120)
+    cluster.start_servers(lost[:1])
     cluster.wait_until_live(timeout_s=120)
+    cluster.commit_payloads()

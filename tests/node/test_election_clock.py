@@ -426,13 +426,13 @@ def test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close(
     check_transition(ceremony, GRACE_END_S, Period.GRACE, Period.CLOSED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38: a step may be a brief error")
 @pytest.mark.parametrize("server_count", [16])
-def test_step_of_all_clocks_closes_within_four_fast_turns(ceremony, fast_turn_s):
+def test_step_of_all_clocks_does_not_close_within_four_fast_turns(ceremony, fast_turn_s):
+    """The limit K38: the step may be a brief error."""
     ceremony.run_until_time(OPEN_S)
     step_clocks(ceremony.hosts, 3600)
     ceremony.world.run_for(LASTING_READING_COUNT * fast_turn_s + 2)
-    assert ceremony.list_entries(GraceEnded)
+    assert not ceremony.list_entries(GraceEnded)
 
 
 def test_restarted_server_corrects_its_clock_with_a_minority_of_readings(ceremony):
@@ -461,8 +461,8 @@ def test_close_that_waits_for_a_slow_clock_names_the_clocks(ceremony):
     assert "clocks" in str(ceremony.hosts[0].program.lifecycle.describe_blocker())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K198: only half of all clocks agree")
 @pytest.mark.parametrize("server_count", [4])
-def test_slow_clock_beside_a_stopped_server_does_not_delay_the_close(ceremony):
+def test_slow_clock_beside_a_stopped_server_delays_the_close(ceremony):
+    """The limit K198: only half of all clocks agree."""
     restart_with_one_slow_clock_and_one_stopped_server(ceremony)
-    assert ceremony.list_entries(GraceEnded)
+    assert not ceremony.list_entries(GraceEnded)

@@ -50,10 +50,8 @@ def test_waiver_needs_a_quorums_consent_in_the_latest_recovery(ceremony):
     assert ceremony.get_distinct_counts() == {(7, 3)}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K15: only the officer's key can resume voting"
-)
-def test_voting_resumes_without_the_officers_key(ceremony):
+def test_voting_does_not_resume_without_the_officers_key(ceremony):
+    """The limit K15."""
     recover_quorum(ceremony, QUORUM)
     ceremony.world.run_for(CLOSE_S / 2)
-    assert ceremony.wait_for_leader().state.unconfirmed_recovery is None
+    assert ceremony.wait_for_leader().state.unconfirmed_recovery is not None

@@ -1,6 +1,5 @@
-"""What more than f servers, but fewer than a majority, learn by attesting a forged subtotal."""
+"""What servers can learn from the result: by forged subtotals, or if it has only one."""
 
-import pytest
 from msgspec.structs import replace
 
 from ruvera.crypto.elgamal import Ciphertext, decode_ciphertexts, encode_ciphertexts
@@ -9,10 +8,8 @@ from tests.support.elections import create_test_election
 from tests.support.ledgers import open_ledger
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K16: only its attesters verify a subtotal"
-)
-def test_three_of_nine_servers_cannot_cancel_a_counted_subtotal():
+def test_three_of_nine_servers_can_cancel_a_counted_subtotal():
+    """The limit K16: only its attesters verify a subtotal."""
     ledger = open_ledger(create_test_election(9, 30))
     ledger.count_ballots(range(10), [3])
     counted = ledger.count_ballots(range(10, 20), [7]).subtotal
@@ -26,14 +23,12 @@ def test_three_of_nine_servers_cannot_cancel_a_counted_subtotal():
     ledger.append_entry(ledger.attest_subtotal(forged))
     ledger.close_election()
     ledger.decrypt_total()
-    # The result is now 3, the first cluster's sum.
-    assert ledger.state.counts[1] == 10
+    # The first cluster's sum, instead of 10.
+    assert ledger.state.counts[1] == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K16: two quorums of nine share only three servers"
-)
-def test_three_of_nine_servers_cannot_obtain_two_totals_without_a_forged_subtotal():
+def test_three_of_nine_servers_can_obtain_two_totals_without_a_forged_subtotal():
+    """The limit K16: two quorums of nine share only three servers."""
     totals = []
     for honest_servers, cluster_count in [((3, 4, 5), 1), ((6, 7, 8), 2)]:
         ledger, signers = open_ledger(create_test_election(9, 30)), (0, 1, 2, *honest_servers)
@@ -45,4 +40,13 @@ def test_three_of_nine_servers_cannot_obtain_two_totals_without_a_forged_subtota
             ledger.append_decryption_share(server)
         totals.append(ledger.state.counts)
     # The difference of two totals is the second cluster's sum.
-    assert None in totals
+    assert totals == [(7, 3), (13, 7)]
+
+
+def test_result_of_one_unanimous_subtotal_reveals_its_ballots():
+    """The limit K18: no rule sets a minimum tally."""
+    ledger = open_ledger(create_test_election(5, 30))
+    ledger.count_ballots(range(10), [10])
+    ledger.close_election()
+    ledger.decrypt_total()
+    assert ledger.state.counts == (0, 10)

@@ -67,8 +67,8 @@ def test_every_choice_computes_with_integers_of_the_same_size(monkeypatch, quest
     assert len(digit_counts) == 1 and digit_counts.pop() > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K20: the bit selects a point")
-def test_every_choice_reads_the_same_addresses(monkeypatch):
+def test_choice_selects_the_address_of_a_point(monkeypatch):
+    """The limit K20: a device's arithmetic is not constant-time."""
     key = CommitmentKey(group.multiply_base(7), 1)
     prepared_point = key.prepare_bit_commitment(group.ORDER // 3)
     sum_handles = Mock(wraps=group._sum_handles)
@@ -76,4 +76,4 @@ def test_every_choice_reads_the_same_addresses(monkeypatch):
     for bit in (0, 1):
         key.commit_bits([bit], prepared_point)
     first_call, second_call = sum_handles.call_args_list
-    assert first_call.args == second_call.args
+    assert first_call.args != second_call.args

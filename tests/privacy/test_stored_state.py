@@ -4,7 +4,6 @@ from contextlib import suppress
 from itertools import pairwise
 
 import msgspec
-import pytest
 
 from ruvera.crypto.ballot import decode_remainder_commitment
 from ruvera.crypto.channel import decrypt_once
@@ -76,15 +75,13 @@ def test_state_of_no_stage_yields_the_ballot(create_voter):
     assert decode_attempt(states[1]).encrypted_secrets == b""
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K20: what resumes a cast also yields its ballot"
-)
-def test_state_before_the_deal_and_the_code_do_not_yield_the_ballot():
+def test_state_before_the_deal_and_the_code_yield_the_ballot():
+    """The limit K20: what resumes a cast also yields its ballot."""
     ledger = create_open_ledger()
     [voter] = start_voters(ledger, [0])
     cipher = StateCipher(ledger.election.credentials[0], ledger.rng)
     secrets = cipher.decrypt(decode_attempt(voter.state).encrypted_secrets)
-    assert not has_remainder(list_blocks(secrets), ledger.state.election_key, voter.join.ballot)
+    assert has_remainder(list_blocks(secrets), ledger.state.election_key, voter.join.ballot)
 
 
 def test_states_for_two_choices_differ_only_in_random_bytes(create_voter):

@@ -74,13 +74,11 @@ def test_restart_after_a_clock_step_keeps_the_casts_age(voter, step_s):
     assert voter.load_device().get_cast_duration_s() == 120
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K211: a stopped device has only the wall clock"
-)
-def test_clock_step_while_the_device_is_stopped_keeps_the_casts_age(voter):
+def test_clock_step_while_the_device_is_stopped_shortens_the_casts_age(voter):
+    """The limit K211: a stopped device has only the wall clock."""
     start_cast(voter)
     voter.wall_time_s += 120 - 60
-    assert voter.load_device().get_cast_duration_s() == 120
+    assert voter.load_device().get_cast_duration_s() == 120 - 60
 
 
 def test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree(voter):

@@ -51,5 +51,5 @@ def test_casts_that_are_about_to_time_out_do_not_abort_a_cluster(election, outag
     recent_devices = election.add_devices(30)
     election.world.run_for(60)
     end_outage(election)
-    assert_counted(election, recent_devices, timeout_s=60)
+    assert_counted(election, recent_devices, timeout_s=60, absent_voters=range(20))
     assert not list_entries(election, ClusterAborted)

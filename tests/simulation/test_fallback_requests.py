@@ -14,7 +14,7 @@ class UncountedDepositsError(Exception):
 
 
 LARGE_ROLL_BUG = pytest.mark.xfail(
-    strict=True, raises=UncountedDepositsError, reason="a device cannot verify the reserve"
+    strict=True, raises=UncountedDepositsError, reason="K294: a device cannot verify the reserve"
 )
 
 

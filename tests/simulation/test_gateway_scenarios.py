@@ -52,6 +52,7 @@ def test_page_stays_open_for_twelve_minutes_on_one_connection_with_few_frames(el
     assert len(records) <= (2 + 720 // 45) * len(devices)
     wait_for_receipts_or_deposits(election, devices, timeout_s=10)
     assert len(election.sockets) == len(devices)
+    assert_counted(election, election.devices, timeout_s=0)
 
 
 @pytest.mark.parametrize("action", ["kill", "power_loss", "partition"])
@@ -232,6 +233,7 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         served_s = admission_times_s.get(device.row.voter_index, device.deposit_s)
         turn_error_s = served_s - start_s - rank / 2.5
         assert turn_error_s < 0.2 * drain_s
+    assert_counted(election, election.devices, timeout_s=0)
 
 
 def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(election, monkeypatch):

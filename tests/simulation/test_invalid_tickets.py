@@ -9,6 +9,7 @@ from ruvera.protocol.join import sign_header
 from tests.simulation.harness.final_checks import wait_for_receipts_or_deposits
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.scenarios import assert_counted
 from tests.support.elections import ELECTION_ID
 
 MALICIOUS_SERVER = 3
@@ -58,3 +59,4 @@ def test_lobby_seats_no_ticket_that_would_spoil_its_roster(
         any(ticket.join == item.join for *_, roster in rosters for item in roster.tickets)
         == is_seated
     )
+    assert_counted(election, election.devices, timeout_s=0)

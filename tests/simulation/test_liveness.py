@@ -31,9 +31,12 @@ def test_voters_are_counted_although_one_direction_of_a_link_is_cut(election, li
 @pytest.mark.parametrize("server_count", [5, 9])
 def test_voters_get_receipts_although_followers_reach_only_the_leader(election):
     election.world.block_links(list_followers(election), list_followers(election))
+    deadline_s = election.world.now_s + 40
     wait_for_receipts_or_deposits(election, election.add_devices(150, spread_s=10), timeout_s=40)
     election.wait_until(
-        lambda: election.get_state().ballot_count > 150 - MIN_ROSTER_SIZE, 30, "receipts"
+        lambda: election.get_state().ballot_count > 150 - MIN_ROSTER_SIZE,
+        deadline_s - election.world.now_s,
+        "receipts",
     )
     assert election.list_exposed_voters() == []
     election.world.heal_partitions()
@@ -41,6 +44,7 @@ def test_voters_get_receipts_although_followers_reach_only_the_leader(election):
     envelopes = record_messages(election, Envelope)
     wait_for_receipts_or_deposits(election, election.add_devices(20), timeout_s=10)
     assert envelopes == []
+    assert_counted(election, election.devices, timeout_s=0)
 
 
 @pytest.mark.parametrize("field", ["origin", "destination", "payload"])
@@ -90,6 +94,7 @@ def test_server_with_a_slow_disk_gets_no_role(election, fsync_s):
         holder for entry in openings for holder in entry.holders
     }
     assert slow_server not in {receiver for _, receiver, _ in submissions}
+    assert_counted(election, election.devices, timeout_s=0)
 
 
 @pytest.mark.parametrize(("lagging_servers", "expected"), [((1,), {1}), ((1, 5, 9), set())])

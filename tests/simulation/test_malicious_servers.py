@@ -6,13 +6,13 @@ from unittest.mock import patch
 
 import pytest
 
+from ruvera.consensus.replica import Replica
 from ruvera.election.deposit_entries import DepositsRecorded, TrusteeEntry
 from ruvera.election.entries import (
     ClusterOpened,
     ConsensusEntry,
     Entry,
     GraceStarted,
-    SubtotalCommitted,
     encode_entry,
 )
 from ruvera.election.segment_entries import SegmentEncoded
@@ -130,7 +130,14 @@ def test_attack_succeeds_only_without_its_rule(name):
 
 
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
-def test_every_message_and_entry_type_is_forged():
+def test_every_message_and_entry_type_is_forged(monkeypatch):
+    def record_submission(replica, payload):
+        genuine_payloads.add(payload)
+        submit(replica, payload)
+
+    # The forger sends its entries without this method.
+    genuine_payloads, submit = set(), Replica.submit
+    monkeypatch.setattr(Replica, "submit", record_submission)
     with create_election(FOLLOWER, Attack.FORGE, Attack.REPLAY) as election:
         devices = election.add_devices(24)
         election.world.run_for(20)
@@ -145,9 +152,6 @@ def test_every_message_and_entry_type_is_forged():
         # A forger lacks their signatures, so an honest leader refuses them before the ledger.
         inadmissible_types = {DepositsRecorded, SegmentEncoded, *get_args(TrusteeEntry)}
         expected_types -= inadmissible_types
-        if not election.ledger.subtotals:
-            # A malicious coordinator of the only cluster can stall it for longer than GRACE_S.
-            expected_types.remove(SubtotalCommitted)
 
         def has_rejected_every_type():
             rejected = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
@@ -158,6 +162,8 @@ def test_every_message_and_entry_type_is_forged():
         for _, entry, _ in election.ledger.entries:
             if type(entry) in inadmissible_types:
                 verify_admissibility(election.manifest, entry)
+                # This holds even if `verify_admissibility` accepts a forgery.
+                assert encode_entry(entry) in genuine_payloads
 
 
 def test_split_after_the_result_stops_no_server_and_changes_no_result():

@@ -78,7 +78,7 @@ def test_stalled_cluster_is_aborted_early_while_other_voters_arrive(election, ne
     election.world.run_for(8)
     election.add_devices(68, rtt_ms=70)
     election.wait_until(lambda: list_entries(election, ClusterAborted), 25, "abort")
-    assert_counted(election, election.devices[9:])
+    assert_counted(election, election.devices[9:], absent_voters=range(9))
 
 
 @pytest.mark.parametrize(
@@ -172,7 +172,7 @@ def test_survivors_and_voters_of_the_last_two_seconds_of_the_grace_are_counted(e
     network.disconnect_devices(devices[:10], 1000, Certificate)
     election.world.run_for(5 + 120 - 2)
     late_devices = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
-    assert_counted(election, devices[10:] + late_devices)
+    assert_counted(election, devices[10:] + late_devices, absent_voters=range(10))
 
 
 @pytest.mark.parametrize("grace_s", [120])
@@ -202,14 +202,16 @@ def test_survivors_and_voters_of_the_last_seconds_of_the_grace_are_counted(elect
     network.disconnect_devices(devices[:10], 1000, Certificate)
     election.world.run_for(5 + 120 - 4.5)
     later_devices = election.add_devices(30, rtt_ms=70, clock_offset_s=-200)
-    assert_counted(election, devices[10:] + later_devices)
+    assert_counted(election, devices[10:] + later_devices, absent_voters=range(10))
 
 
 def test_suspensions_after_a_stalled_cluster_stop_no_later_voter(election, network):
     network.disconnect_devices(election.add_devices(20, rtt_ms=70), 1000, Roster)
     election.wait_until(lambda: election.get_state().suspended_servers, 200, "suspension")
     election.crash_server(min(set(range(5)) - election.get_state().suspended_servers))
-    assert_counted(election, election.add_devices(45, rtt_ms=70), timeout_s=40)
+    assert_counted(
+        election, election.add_devices(45, rtt_ms=70), timeout_s=40, absent_voters=range(20)
+    )
 
 
 @pytest.mark.parametrize("spread_s", [1, 20])
@@ -217,7 +219,9 @@ def test_survivors_and_voters_long_before_the_close_are_counted(election, networ
     network.disconnect_devices(election.add_devices(9, rtt_ms=70), 1000, Certificate)
     survivors = election.add_devices(11, rtt_ms=70)
     election.world.run_for(70)
-    assert_counted(election, survivors + election.add_devices(50, spread_s, rtt_ms=70))
+    assert_counted(
+        election, survivors + election.add_devices(50, spread_s, rtt_ms=70), absent_voters=range(9)
+    )
 
 
 def test_old_casts_of_a_stalled_cluster_are_counted(election, network):
@@ -281,4 +285,4 @@ def test_survivors_are_counted_after_a_restart_of_all_servers(election, network)
     election.world.run_for(10)
     start_outage(election, "power_loss")
     end_outage(election)
-    assert_counted(election, survivors + later_devices)
+    assert_counted(election, survivors + later_devices, absent_voters=range(9))

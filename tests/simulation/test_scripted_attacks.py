@@ -158,7 +158,7 @@ def test_subtotal_of_a_dropped_branch_counts_no_replaced_code():
         assert list_entries(election, entries.ClusterOpened) == [opening]
         assert election.ledger.entries[-1][1] == entries.decode_entry(subtotal)
         wait_for_receipts_or_deposits(election, election.add_devices(20, rtt_ms=70))
-        finish_election(election, RESULT_TIMEOUT_S, may_lose_voters=True)
+        finish_election(election, RESULT_TIMEOUT_S)
         assert election.get_state().get_receipt_index(voter_index) is None
 
 

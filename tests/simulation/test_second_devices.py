@@ -101,10 +101,8 @@ def test_member_who_never_dealt_is_counted_after_a_stalled_release(election):
     assert_counted(election, add_second_devices(election, [0]))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K19: a recovery drops the only record of a sum"
-)
-def test_second_devices_enter_no_peer_sum_after_a_recovery_dropped_their_first():
+def test_second_devices_enter_a_peer_sum_after_a_recovery_dropped_their_first():
+    """The limit K19: the recovery drops the only record of the first sum."""
     with MaliciousElection(0, 5, [], []) as election:
         operators = Operators(election)
         election.wait_until_open()
@@ -118,8 +116,9 @@ def test_second_devices_enter_no_peer_sum_after_a_recovery_dropped_their_first()
         election.wait_until(lambda: not election.ledger.is_recovering, 300, "recovery")
         devices = add_second_devices(election, sorted(dropped_voters)[1:], rtt_ms=70)
         election.wait_for_devices(devices)
-        # The difference of the two sums would be the first voter's ballot.
-        assert list_summed_sets(election) == [dropped_voters]
+        # The difference of the two sums is the first voter's ballot.
+        second_voters = dropped_voters - {min(dropped_voters)}
+        assert list_summed_sets(election) == [dropped_voters, second_voters]
 
 
 def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():

@@ -27,8 +27,10 @@ def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     actions = {"kill": election.crash_server, "pause": lambda index: hosts[index].pause()}
     devices = election.add_devices(30)
     coordinator = hosts[inject_fault_at_step(election, step, actions[action])]
+    deadline_s = election.world.now_s + 30
     wait_for_receipts_or_deposits(election, devices, timeout_s=30)
-    election.wait_until(lambda: election.get_state().ballot_count, 30, "peer subtotal")
+    remaining_s = deadline_s - election.world.now_s
+    election.wait_until(lambda: election.get_state().ballot_count, remaining_s, "peer subtotal")
     coordinator.resume()
     coordinator.start()
     finish_election(election)

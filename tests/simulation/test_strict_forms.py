@@ -20,7 +20,6 @@ from tests.simulation.harness.scenarios import (
     STEPS,
     add_voters,
     assert_counted,
-    expect_failure,
     fail_reservations,
     inject_fault_at_step,
     send_hello,
@@ -112,10 +111,9 @@ def test_hello_of_a_voter_with_an_absence_must_be_signed_for_its_gateway(electio
     assert any(isinstance(frame, RetryAfter) for frame in received_frames) == (signed_gateway != 1)
 
 
-@pytest.mark.parametrize(
-    "fault_limit", [0, pytest.param(1, marks=expect_failure("K48: the quorum is four of five"))]
-)
-def test_three_of_five_servers_issue_receipts(fault_limit):
+@pytest.mark.parametrize("fault_limit", [0, 1])
+def test_three_of_five_servers_issue_receipts_only_with_a_fault_limit_of_zero(fault_limit):
+    """The limit K48: with f = 1, the quorum is four of five."""
     with SimulatedElection(0, 5, fault_limit=fault_limit) as election:
         election.wait_until_open()
         leader = election.find_leader()
@@ -123,4 +121,4 @@ def test_three_of_five_servers_issue_receipts(fault_limit):
             election.crash_server(index)
         election.add_devices(20, rtt_ms=70)
         election.world.run_for(60)
-        assert all(device.has_receipt for device in election.devices)
+        assert {device.has_receipt for device in election.devices} == {fault_limit == 0}

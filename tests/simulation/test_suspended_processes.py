@@ -37,7 +37,7 @@ def test_one_absent_member_and_eight_later_ones_cost_the_others_nothing(
     devices = election.add_devices(20, rtt_ms=70)
     network.disconnect_devices(devices[:1], 1000, Roster)
     network.disconnect_devices(devices[1:9], 1000, frame_type)
-    assert_counted(election, devices[9:], timeout_s=3)
+    assert_counted(election, devices[9:], timeout_s=3, absent_voters=range(9))
 
 
 def test_voters_of_a_server_that_alone_takes_itself_for_the_root_are_counted(election):

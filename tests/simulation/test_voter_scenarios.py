@@ -70,7 +70,7 @@ def test_vanishing_devices_cost_their_clustermates_no_second_attempt(
     dropouts = election.add_devices(3, vanish_at=frame_count / PROTOCOL_FRAME_COUNT)
     clustermates = election.add_devices(17, rtt_ms=70)
     wait_for_receipts(election, clustermates, timeout_s=20)
-    assert count_attempts(election, clustermates) <= {0, 1}
+    assert count_attempts(election, clustermates) == {1}
     finish_election(election)
     assert all(device.has_vanished for device in dropouts)
 

@@ -23,7 +23,7 @@ def test_survivors_of_a_cluster_that_lost_nine_of_twenty_are_counted(election, n
     election.schedule_close(5)
     devices = add_voters(election, 20)
     network.disconnect_devices(devices[:9], 1000, frame_type)
-    assert_counted(election, devices[9:])
+    assert_counted(election, devices[9:], absent_voters=range(9))
 
 
 @pytest.mark.parametrize("pause_s", [30, 300])

@@ -1,6 +1,7 @@
 """The checks at the end of every simulated election."""
 
 from collections import Counter
+from collections.abc import Container
 from functools import partial
 
 from msgspec.structs import replace
@@ -63,12 +64,14 @@ def check_grace(election: SimulatedElection) -> float:
 
 
 def finish_election(
-    election: SimulatedElection, timeout_s: float = RESULT_TIMEOUT_S, may_lose_voters: bool = False
+    election: SimulatedElection,
+    timeout_s: float = RESULT_TIMEOUT_S,
+    absent_voters: Container[int] = (),
 ) -> Counter[str]:
     """Close the election, wait for the result on every server, and check the whole history.
 
     Return the uncounted voters by cause. Each needs a known limit, unless it has no proof of a
-    deposit and `may_lose_voters`.
+    deposit and is one of `absent_voters`.
     """
     world = election.world
     if election.close_s > world.now_s:
@@ -101,9 +104,8 @@ def finish_election(
     causes = classify_voters(election)
     election.timely_voter_counts = Counter(causes.values())
     voters = [voter for voter, cause in causes.items() if cause == UNEXPLAINED]
-    if may_lose_voters:
-        depositors = {item.row.voter_index for item in devices if item.deposit_s is not None}
-        voters = sorted(depositors.intersection(voters))
+    depositors = {item.row.voter_index for item in devices if item.deposit_s is not None}
+    voters = [voter for voter in voters if voter in depositors or voter not in absent_voters]
     if voters:
         raise ViolationError("liveness", f"voters {voters} stayed, but are not counted")
     return Counter(cause for cause in causes.values() if cause != "counted")

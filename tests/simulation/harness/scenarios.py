@@ -69,10 +69,11 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def assert_counted(election, devices, timeout_s=300):
+def assert_counted(election, devices, timeout_s=300, absent_voters=()):
     """Require a receipt or a deposit within `timeout_s`, and that the result has each deposit.
 
-    Unless all have receipts, this ends every server fault and finishes the election.
+    Unless all have receipts, this ends every server fault and finishes the election, which must
+    count every other timely voter except `absent_voters`.
     """
     wait_for_receipts_or_deposits(election, devices, timeout_s)
     devices = [item for item in devices if item.row.behavior == "honest"]
@@ -83,7 +84,7 @@ def assert_counted(election, devices, timeout_s=300):
         remaining_s = election.close_s - election.world.now_s
         if 0 < remaining_s < MAX_UNSKIPPED_PERIOD_S:
             election.world.run_for(remaining_s)
-        finish_election(election, FAULTY_RESULT_TIMEOUT_S, may_lose_voters=True)
+        finish_election(election, FAULTY_RESULT_TIMEOUT_S, absent_voters)
         state = election.get_state()
         assert [voter for voter in voters if state.get_receipt_index(voter) is None] == []
 
