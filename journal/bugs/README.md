@@ -1,18 +1,19 @@
 # Bugs
 
 Every known bug, by id. K1 to K103 were known at 0.4.0. Model testers found the rest, several of them in the fixes.
-"xfail" is a strict expected failure. A test without a directory is in `tests/simulation`, or beside the preceding one.
-Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 lists those that it renamed or deleted.
+"xfail" is a strict expected failure, which marks an open bug. A passing test asserts each limit.
+"Fixed by deposits" means that the fault remains in the test, and a [set](../decisions/standing-lobby.md) or a later cluster counts the voter. A test without a directory is in `tests/simulation`, or beside the preceding one.
+The bugs' own pages name the tests of their time. [The old lobby's list](../reviews/old-lobby-tests.md) has most later names.
 
 | Id | State | Tests | Journal |
 | --- | --- | --- | --- |
-| K1 | early aborts fixed in 974ae55, baf6396, 06c10b1, at any time of the election. Open (xfail, one attempt): members who return after the abort, which comes at 150 s, at half of the grace, in busy traffic or with enough companions. No fix possible if they never return (xfail). Its script shows K2 | test_returning_members.py::test_stalled_cluster_waits_for_its_members_while_the_companions_are_too_few; xfail ::test_members_who_return_after_an_abort_with_enough_companions_are_counted | [k1-exposed-voters](k1-exposed-voters.md) |
-| K2 | no fix possible if the previous voters cast over 240 s before the close; open otherwise, which is the script's case (2 xfail). A longer hold passed the script, caused K190, and was undone | test_five_voters_after_a_pause_in_the_traffic_are_counted | [k2-last-voters](k2-last-voters.md) |
-| K3 | fixed in 10098b6 for stalls up to 10 s (20 s in the grace); open: 2.5 s with over an hour and 500 members left, where 10 s broke the burst's limit (xfail); no fix for arbitrary stalls (xfail) | test_last_roster.py::test_last_roster_waits_for_a_member_who_is_briefly_offline | [k3-slow-device](k3-slow-device.md) |
-| K4 | fixed in 94575e5, 8ef1f59, b9c4a63, 3276ba6 (replaced rows, shared limit) and 66adac0 (second roster). Open: second rosters of wire version 4 devices (xfail), and over 32 rosters a second from one sender (xfail) | test_unavoidable_losses.py::test_members_of_a_roster_that_another_has_overtaken_are_counted, test_roster_store.py, test_second_rosters.py; tests/protocol/test_decline.py | [k4-lost-rosters](k4-lost-rosters.md) |
+| K1 | fixed by deposits | test_voters_without_a_cluster.py::test_survivors_of_a_cluster_that_lost_nine_of_twenty_are_counted; test_returning_members.py::test_members_who_return_after_an_abort_are_counted | [k1-exposed-voters](k1-exposed-voters.md) |
+| K2 | fixed by deposits | test_voters_without_a_cluster.py::test_five_voters_after_a_pause_in_the_traffic_are_counted | [k2-last-voters](k2-last-voters.md) |
+| K3 | fixed by deposits | test_voters_without_a_cluster.py::test_member_who_is_offline_for_a_minute_in_the_last_cluster_is_counted, ::test_member_who_is_offline_for_five_seconds_early_in_the_election_is_counted | [k3-slow-device](k3-slow-device.md) |
+| K4 | fixed by deposits | test_voters_without_a_cluster.py::test_members_of_a_roster_that_another_has_overtaken_are_counted; test_returning_members.py::test_members_of_a_partly_sent_roster_are_counted_after_the_crash_of_all_servers; test_second_rosters.py; tests/protocol/test_decline.py | [k4-lost-rosters](k4-lost-rosters.md) |
 | K5 | fixed in fd31acb, and its second-roster cause in 66adac0 | as K85 and K4 | [k5-region-loss-stalls-roster](k5-region-loss-stalls-roster.md) |
 | K6 | not reproduced (12 simulated surges, no CPU limit) | none | [k6-surge-and-region-loss](k6-surge-and-region-loss.md) |
-| K7 | 2.5 s fsync fixed in 1e2bad5; restart in a bare quorum: no fix possible | tests/consensus/test_slow_disk.py::test_slow_server_stays_live_if_the_quorum_needs_it; xfail tests/consensus/test_returning_region.py::test_bare_quorum_resumes_after_one_restart | [k7-slow-disk-and-bare-quorum](k7-slow-disk-and-bare-quorum.md) |
+| K7 | 2.5 s fsync fixed in 1e2bad5; a restart in a bare quorum is a limit | tests/consensus/test_slow_disk.py::test_slow_server_stays_live_if_the_quorum_needs_it; tests/consensus/test_returning_region.py::test_bare_quorum_resumes_after_one_restart_only_with_another_server | [k7-slow-disk-and-bare-quorum](k7-slow-disk-and-bare-quorum.md) |
 | K8 | fixed by a mirror; a limit without one | tests/trustee/test_repair.py; test_strict_forms.py::test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror | [k08-dropped-receipts-in-clients](k08-dropped-receipts-in-clients.md), [k8-lost-commits](k8-lost-commits.md), [mirror](../decisions/mirror.md) |
 | K9 | fixed: reported, and prevented by a running mirror | tests/end_to_end/test_rollback.py; test_rollbacks.py | [k9-rolled-back-directories](k9-rolled-back-directories.md), [rollback-reports](../decisions/rollback-reports.md) |
 | K10 | short logs fixed by a mirror; lost key directories are a limit | tests/node/test_recovered_close.py | [k10-close-in-key-directory](k10-close-in-key-directory.md), [mirror](../decisions/mirror.md) |
@@ -20,48 +21,48 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K12 | fixed by a mirror; a limit without one | tests/node/test_evidence_after_recovery.py | [k12-lost-evidence](k12-lost-evidence.md), [mirror](../decisions/mirror.md) |
 | K13 | fixed by a mirror; a limit without one | tests/node/test_evidence_after_recovery.py | [k13-resubmitted-subtotal](k13-resubmitted-subtotal.md), [mirror](../decisions/mirror.md) |
 | K14 | fixed in 03c61d4, 84a595f | tests/node/test_evidence_after_recovery.py; tests/admin/test_malicious_server.py | [k14-dropped-grant-and-checkpoint](k14-dropped-grant-and-checkpoint.md) |
-| K15 | false reason and status fixed in ea0dedd (status shows no count of waivers); the pause: no fix possible (xfail), so its script still exits 1 | tests/simulation/test_recovery_scenarios.py::test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed, tests/node/test_officer_waiver.py::test_voting_resumes_without_the_officers_key | [k15-lost-officer-key](k15-lost-officer-key.md) |
-| K16 | open; no fix possible for a key majority, or for `2Q - n` servers (`f + 1` or `f + 2`). One attempt (`Q` attesters) failed | xfail tests/privacy/test_forged_subtotal.py (two tests) | [k16-more-than-f-servers](k16-more-than-f-servers.md) |
+| K15 | false reason and status fixed in ea0dedd (status shows no count of waivers); the pause is a limit | tests/simulation/test_recovery_scenarios.py::test_voters_who_wait_for_a_waived_officer_are_told_that_voting_has_closed, tests/node/test_officer_waiver.py::test_voting_does_not_resume_without_the_officers_key | [k15-lost-officer-key](k15-lost-officer-key.md) |
+| K16 | a limit: a key majority, or `2Q - n` servers (`f + 1` or `f + 2`). One attempt (`Q` attesters) failed | tests/privacy/test_forged_subtotal.py (two tests) | [k16-more-than-f-servers](k16-more-than-f-servers.md) |
 | K17 | a limit of old records | tests/archive/test_forgeries.py | [k17-old-manifests](k17-old-manifests.md), [archive](../decisions/archive.md) |
-| K18 | no fix possible | xfail tests/simulation/test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster | [k18-minimum-tally](k18-minimum-tally.md) |
-| K19 | partly fixed: ledger's cap (6b08586), the page after a replaced code or a recovery (723051a, e2219be), the coordinator's budget and a member outside the certified set (ae761f0), a malicious coordinator (5272603, d92151b). no fix possible: a new device after a recovery, the second sum itself, and clients of 0.4.0 on a malicious gateway (xfail) | tests/simulation/test_second_devices.py, test_skipped_proofs.py; tests/protocol/test_permits.py; tests/ledger/test_exposure_proofs.py; web/tests/browser/exposure.test.ts; xfail test_second_devices.py::test_second_devices_get_companions_after_a_recovery_dropped_their_sum | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
-| K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. open: stored state with the code (no fix possible while a cast can resume); table lookups and the languages' integers are still not constant-time (xfail for the tables; no deterministic test can show the integers) | tests/privacy/test_operation_order.py; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts; xfail tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_do_not_yield_the_ballot; xfail tests/privacy/test_operation_order.py::test_every_choice_reads_the_same_table_addresses | [k20-operation-order](k20-operation-order.md) |
+| K18 | the attack is fixed by deposits. A limit if the other members leave without a proof | test_open_attacks.py::test_result_does_not_reveal_the_ballots_of_one_unanimous_cluster; tests/privacy/test_forged_subtotal.py::test_result_of_one_unanimous_subtotal_reveals_its_ballots | [k18-minimum-tally](k18-minimum-tally.md) |
+| K19 | fixed: an exposed voter enters no second peer sum. Limits: new devices after a recovery, and an aborted sum beside the members' sets | test_second_devices.py::test_new_devices_of_one_voter_enter_one_peer_sum, ::test_second_devices_enter_a_peer_sum_after_a_recovery_dropped_their_first; test_unreserved_sums.py; tests/ledger/test_exposure.py; tests/privacy/test_differencing.py; web/tests/browser/exposure.test.ts | [k19-uncounted-exposures](k19-uncounted-exposures.md) |
+| K20 | order of operations fixed in e0f9a2a, integer sizes in dd474f1, a wrong "yes" in 9781572. Limits: stored state with the code, and arithmetic that is not constant-time | tests/privacy/test_operation_order.py::test_choice_selects_the_address_of_a_point; tests/privacy/test_stored_state.py::test_state_before_the_deal_and_the_code_yield_the_ballot; web/tests/unit/operation-order.test.ts; web/tests/browser/wrong-owner.test.ts | [k20-operation-order](k20-operation-order.md) |
 | K21 | malformed submissions fixed in 4cdd8d1. open (xfail, one failed attempt: a quota deposed honest leaders): well-formed entries, and a malicious leader's. The rest is bounded, by reading | test_open_attacks.py::test_ledger_does_not_grow_with_one_servers_malformed_entries; xfail ::test_ledger_does_not_grow_with_one_servers_valid_entries | [k21-ledger-growth](k21-ledger-growth.md) |
-| K22 | partly fixed: an invented cluster's reports and absences (53c22bf), its marks for the first 1,000 ballots of the election and of the grace (795f782), and a second mark (K254). Open: a first mark in between, and marks by a roster of replayed joins (2 xfail) | tests/simulation/test_invented_clusters.py; test_unavoidable_losses.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
-| K23 | traced; three causes fixed: an invalid frame cost the seat (f3af937), a corrupted deal (770c1ce), one root spanned a short grace (cc6d48b). Open (xfails): a gateway that drops deals or tickets (one failed attempt each); a short grace in which no root seats | tests/simulation/test_lying_gateway.py, test_omission_watch.py | [k22-attacked-voters](k22-attacked-voters.md) |
-| K24 | fixed in 46bff6f | tests/protocol/test_outcomes.py::test_too_few_voters_needs_an_honest_gateway_while_the_cast_can_succeed; tests/simulation/test_outcomes.py::test_late_refusal_of_one_gateway_does_not_keep_a_voter_from_its_roster | [k24-late-single-refusal](k24-late-single-refusal.md) |
-| K25 | blocking holder and slow source fixed in 00c48fb; forcing a recovery: no fix possible; halting one server and forcing a second consent: open, both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, two in test_proved_commits.py, test_repeated_recovery.py, and seed 733024 in test_malicious_simulation.py | [k25-malicious-holder](k25-malicious-holder.md) |
-| K26 | both reproduced attacks fixed in cc6d48b, and the delay until the leader is deposed in 78b9bcf. Open: a voter who reaches only omitted servers (xfail); different lists for different servers split the voters between two roots and delay them (xfail) | tests/simulation/test_omission_watch.py | [k26-leaders-lists](k26-leaders-lists.md) |
-| K27 | a reservation without joins ends after 20 s (cc6d48b). Open (3 xfail): replayed joins; those 20 s in a short grace (seed 510082); a gateway that claims a queue (one failed attempt) | test_open_attacks.py::test_chosen_voter_is_counted_within_a_minute_in_steady_traffic, test_invented_clusters.py, test_lying_gateway.py::test_voter_leaves_a_gateway_that_withholds_its_ticket | [k27-chosen-voter](k27-chosen-voter.md) |
-| K28 | forged releases fixed in af386cc, forged denials in f3ff63a (by the Hello's gateway signature; Progress stays unsigned). open: the members' own gateway, which needs no forgery | test_forged_progress.py::test_forged_answers_do_not_split_a_cluster_in_which_half_have_released; xfail ::test_gateway_of_all_members_cannot_split_their_cluster | [k28-forged-progress](k28-forged-progress.md) |
+| K22 | fixed by deposits | test_invented_clusters.py; test_voters_without_a_cluster.py::test_voters_of_an_invented_cluster_are_counted | [k22-attacked-voters](k22-attacked-voters.md) |
+| K23 | fixed by deposits | test_lying_gateway.py; test_omission_watch.py; test_voters_without_a_cluster.py::test_last_voters_are_counted_although_one_root_forms_no_roster | [k22-attacked-voters](k22-attacked-voters.md) |
+| K24 | fixed in 46bff6f; its refusal no longer exists | tests/protocol/test_outcomes.py::test_refusal_needs_an_honest_gateway_at_any_age_of_the_cast; test_outcomes.py::test_late_refusal_of_one_gateway_does_not_cost_the_vote | [k24-late-single-refusal](k24-late-single-refusal.md) |
+| K25 | blocking holder and slow source fixed in 00c48fb; open (xfail): forcing a recovery, halting one server and forcing a second consent. Both attempts risked ballots | tests/consensus/test_lock_transfer.py::test_peer_that_does_not_prove_its_offer_delays_the_recovery_for_a_bounded_time; xfail test_rollback.py::test_cold_start_with_one_empty_disk_needs_no_malicious_server, two in test_proved_commits.py, and test_repeated_recovery.py | [k25-malicious-holder](k25-malicious-holder.md) |
+| K26 | both reproduced attacks fixed in cc6d48b and 78b9bcf, and unequal lists by deposits. Open (xfail): a voter who reaches only a server that the leader omits | test_omission_watch.py; xfail ::test_voter_whose_only_gateway_the_leader_omits_is_counted | [k26-leaders-lists](k26-leaders-lists.md) |
+| K27 | fixed by deposits. A gateway that also withholds the deposit delays its voters until they move | test_open_attacks.py::test_chosen_voter_is_counted_in_steady_traffic; test_invented_clusters.py; test_lying_gateway.py::test_voter_whose_gateway_withholds_its_ticket_is_counted | [k27-chosen-voter](k27-chosen-voter.md) |
+| K28 | forged releases fixed in af386cc, forged denials in f3ff63a. The members' own gateway can still split their cluster, and a set counts them | test_forged_progress.py::test_forged_answers_do_not_split_a_cluster_in_which_half_have_released, ::test_members_are_counted_although_their_gateway_splits_their_cluster | [k28-forged-progress](k28-forged-progress.md) |
 | K29 | pauses fixed; modified clients are a limit; the certificate's latest end covers a malicious leader | test_false_pauses.py | [k29-false-pauses](k29-false-pauses.md), [time-bounds](../decisions/time-bounds.md) |
-| K30 | fixed for one false wait after a restart or short outage (0c53e21), and for earlier false reports with 60 s of the grace left (1e64194); no fix: a wait within a long outage, a reserve that leaves; open: false reports in a short grace (3 xfail), or repeated in the grace | test_lapsed_tickets.py::test_restart_or_earlier_outage_does_not_explain_an_overstated_wait, test_unavoidable_losses.py::test_voter_with_two_false_reports_is_counted_in_the_last_cluster | [k30-overstated-wait](k30-overstated-wait.md) |
-| K31 | spread downtime fixed in aa599de; one honest preemption in 34a9ed4; term claims reduced in a0e262c, and open: ignoring them excluded an honest server | tests/simulation/test_leader_monitor.py::test_one_honest_preemption_does_not_let_a_follower_depose_the_leader; test_false_pauses.py::test_follower_that_reports_an_old_downtime_in_parts_deposes_no_leader; tests/consensus/test_false_messages.py::test_claims_of_several_servers_share_one_limit (case 0 xfail) | [k31-forced-elections](k31-forced-elections.md) |
-| K32 | surplus reservations fixed in 5495f3e and 1db0986. open: a cluster whose members release without permits (accomplices, or clients of 0.4.0 on its own gateway); dropped tickets and rosters and a successor's stall (no proof of them exists; xfail for tickets and rosters) | tests/simulation/test_surplus_reservations.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended; xfail tests/simulation/test_unscored_sabotage.py | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
-| K33 | forged confirmation fixed in 58b8e56, the absent server's share in d2c3af5. open: bias (two local changes failed in a prototype; a threshold coin works, but needs a new round, not built), delay (no fix possible) | tests/node/test_key_generation.py::test_server_accuses_a_dealer_that_forged_its_confirmation, ::test_server_that_was_down_until_the_opening_has_a_valid_key_share; xfail ::test_last_dealer_cannot_choose_a_bit_of_the_election_key, ::test_leader_cannot_delay_the_election_key | [k33-forged-confirmation](k33-forged-confirmation.md) |
+| K30 | fixed by deposits; reports no longer exist | test_lapsed_tickets.py::test_overstated_wait_after_a_restart_strands_nobody; test_voters_without_a_cluster.py::test_wait_that_is_overstated_after_a_long_outage_strands_nobody, ::test_voters_after_a_group_that_has_left_are_counted | [k30-overstated-wait](k30-overstated-wait.md) |
+| K31 | spread downtime fixed in aa599de; one honest preemption in 34a9ed4; term claims reduced in a0e262c, and open: ignoring them excluded an honest server | tests/simulation/test_leader_monitor.py::test_one_honest_preemption_does_not_let_a_follower_depose_the_leader; test_false_pauses.py::test_follower_that_states_an_old_pause_in_parts_deposes_no_leader; tests/consensus/test_false_messages.py::test_claims_of_several_servers_share_one_limit (case 0 xfail) | [k31-forced-elections](k31-forced-elections.md) |
+| K32 | the voters are counted, by deposits. Open: no server is suspended for subtotals that omit voters (xfail), or for dropped tickets and rosters | test_surplus_reservations.py; test_unscored_sabotage.py; xfail tests/ledger/test_suspension_rules.py::test_coordinator_that_keeps_reserving_surplus_voters_is_suspended | [k32-unscored-sabotage](k32-unscored-sabotage.md) |
+| K33 | forged confirmation fixed in 58b8e56, the absent server's share in d2c3af5. open: bias (two local changes failed in a prototype; a threshold coin works, but needs a new round, not built), delay (no fix is known) | tests/node/test_key_generation.py::test_server_accuses_a_dealer_that_forged_its_confirmation, ::test_server_that_was_down_until_the_opening_has_a_valid_key_share; xfail ::test_last_dealer_cannot_choose_a_bit_of_the_election_key, ::test_leader_cannot_delay_the_election_key | [k33-forged-confirmation](k33-forged-confirmation.md) |
 | K34 | not reproduced | tests/consensus/test_recovery_simulation.py | [k34-recovery-locks-a-wrong-base](k34-recovery-locks-a-wrong-base.md) |
 | K35 | not reproduced | tests/consensus/test_recovery_simulation.py | [k35-lock-of-a-dropped-branch](k35-lock-of-a-dropped-branch.md) |
 | K36 | fixed in 4d853a5, d993082, 4c932a0 | tests/client/test_interrupted_casts.py::test_device_leaves_a_gateway_that_withholds_the_opening; web/tests/unit/schedule.test.ts | [k36-one-servers-schedule](k36-one-servers-schedule.md) |
-| K37 | no fix possible | xfail tests/admin/test_malicious_server.py::test_receipt_is_found_if_one_server_denies_it_and_one_has_it | [k37-too-few-honest-answers](k37-too-few-honest-answers.md) |
-| K38 | median, period and admission fixed in aa599de, 424aef9, 07608c5; a restarted server with a minority of readings in 448e534; no fix possible: a faster close would also follow a brief clock error | tests/node/test_election_clock.py::test_step_of_all_clocks_ends_admission_within_one_fast_turn, ::test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close, ::test_restarted_server_corrects_its_clock_with_a_minority_of_readings; xfail ::test_step_of_all_clocks_closes_within_four_fast_turns | [k38-clock-steps](k38-clock-steps.md) |
+| K37 | a limit | tests/admin/test_malicious_server.py::test_look_up_fails_if_one_server_denies_the_receipt_and_one_has_it | [k37-too-few-honest-answers](k37-too-few-honest-answers.md) |
+| K38 | median, period and admission fixed in aa599de, 424aef9, 07608c5; a restarted server with a minority of readings in 448e534; the delay is a limit, since a faster close would also follow a brief clock error | tests/node/test_election_clock.py::test_step_of_all_clocks_counts_as_an_outage_within_one_fast_turn, ::test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close, ::test_restarted_server_corrects_its_clock_with_a_minority_of_readings; ::test_step_of_all_clocks_does_not_close_within_four_fast_turns | [k38-clock-steps](k38-clock-steps.md) |
 | K39 | fixed in ea0dedd | tests/node/test_recovered_close.py::test_recovery_from_logs_before_the_opening_keeps_the_election_key | [k39-new-election-key](k39-new-election-key.md) |
 | K40 | open (delay only). No crash in one overload run; memory not measured. The cold-start part is not in the code | xfail tests/server/test_public_port.py::test_firefox_readers_leave_a_device_its_handshake_in_an_overload | [k40-overload](k40-overload.md) |
 | K41 | no change needed: the `Welcome` is harmless; the false absences are not reproduced; the 5.58 s are one roster that was lost with the leader, a bounded delay | none | [k41-mutated-welcome](k41-mutated-welcome.md), [k110-earlier-absences](k110-earlier-absences.md) |
-| K42 | server count fixed in 00c48fb, "1 votes" in 6f12824; of two duplicate processes the later one still wins, by design | tests/election/test_result_wording.py; tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery | [k42-cosmetic-statements](k42-cosmetic-statements.md) |
-| K43 | fixed in 770c1ce: every seed needs a cause for each lost voter, with five excuses for malicious servers. Most failing seeds were K22; a few still fail (K27), and some pass only by those excuses. Open: withheld tickets (xfail, one failed attempt) | tests/simulation/test_excuses.py; xfail test_voters_of_a_gateway_that_withholds_their_tickets_are_counted | [k43-attack-seeds](k43-attack-seeds.md) |
-| K44 | fixed in 974ae55: `too_few_voters`, unless the outage ended after the cast's first 240 s | test_strict_forms.py::test_voters_who_never_dealt_are_told_not_saved_after_an_outage | [k44-timeout-after-outage](k44-timeout-after-outage.md) |
-| K45 | fixed in ee432bd | test_excuses.py; test_random_faults.py::test_promises_hold_without_further_voters | [k45-proved-excuses](k45-proved-excuses.md) |
+| K42 | server count fixed in 00c48fb, "1 votes" in 6f12824; of two duplicate processes the later one still wins, by design | tests/election/test_result.py; tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery | [k42-cosmetic-statements](k42-cosmetic-statements.md) |
+| K43 | fixed by deposits; no seed has an excuse for a malicious server | test_strict_forms.py::test_voters_of_a_gateway_that_withholds_their_tickets_are_counted; test_malicious_servers.py | [k43-attack-seeds](k43-attack-seeds.md) |
+| K44 | fixed by deposits | test_strict_forms.py::test_voters_who_never_dealt_are_told_of_their_deposits_after_an_outage | [k44-timeout-after-outage](k44-timeout-after-outage.md) |
+| K45 | fixed in ee432bd; those excuses no longer exist | test_random_faults.py::test_promises_hold_without_further_voters | [k45-proved-excuses](k45-proved-excuses.md) |
 | K46 | excuses fixed in f478a18; P2, P5 and the fleet's merge in b5a53b0. Open (xfails): shares in memory or other encodings; a fleet's hung servers | tests/end_to_end/test_secrecy_checks.py, tests/simulator/test_uncounted.py | [k46-simulate-excuses](k46-simulate-excuses.md) |
 | K47 | fixed by a mirror; a limit without one | tests/trustee/test_repair.py; test_strict_forms.py::test_receipts_outlast_a_recovery_from_older_disks_only_with_a_mirror | [k47-recovery-excuses](k47-recovery-excuses.md), [mirror](../decisions/mirror.md) |
-| K48 | 4 of 7 old forms hold (ee432bd, 8072a7f). Open: 10 s failover. No fix possible: 30 s after an outage without stranding voters; 3 of 5 servers with f = 1 | test_strict_forms.py (3 xfail) | [k48-weakened-tests](k48-weakened-tests.md) |
+| K48 | both limits on latency hold, with a deposit's proof as the answer. A limit: three of five servers are no quorum with f = 1 | test_strict_forms.py::test_voters_of_an_outage_are_answered_3_s_after_the_last_return, ::test_devices_that_fail_over_delay_no_answer_beyond_ten_seconds, ::test_three_of_five_servers_issue_receipts_only_with_a_fault_limit_of_zero | [k48-weakened-tests](k48-weakened-tests.md) |
 | K49 | fixed in 46680aa: the per-voter rule always applies, and a scenario drops receipts. run_four_malicious_servers was not repeated | tests/independent/test_independent_check.py; scenario recover_and_drop_receipts | [k49-independent-check](k49-independent-check.md) |
-| K50 | benchmark hang fixed in 8819ccc, tested in b5a53b0; Firefox and WebKitGTK not reproduced in 11 runs each; the short grace is open as K23 | test_benchmarks.py::test_readers_benchmark_finishes_the_voters_whom_it_does_not_measure | [k50-flaky-tests](k50-flaky-tests.md) |
+| K50 | benchmark hang fixed in 8819ccc, tested in b5a53b0; Firefox and WebKitGTK not reproduced in 11 runs each; the short grace is fixed with K23 | test_benchmarks.py::test_readers_benchmark_finishes_the_voters_whom_it_does_not_measure | [k50-flaky-tests](k50-flaky-tests.md) |
 | K51 | open (coverage; no test can show it) | none | [k51-coverage](k51-coverage.md) |
 | K52 | fixed in 00c48fb | tests/consensus/test_proved_commits.py::test_cold_start_fetches_from_holders_behind_a_slow_link | [k52-slow-cold-start](k52-slow-cold-start.md) |
 | K53 | fixed in 00c48fb | tests/consensus/test_proved_commits.py::test_recovery_fetches_each_entry_once_over_a_slow_link | [k53-transfer-without-timeout](k53-transfer-without-timeout.md) |
 | K54 | fixed in 00c48fb, 750e6a7 | tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery; tests/admin/test_restoration.py::test_resume_compares_its_history_although_no_recovery_awaits | [k54-recovery-is-recorded](k54-recovery-is-recorded.md), [k54-resume-compares-history](k54-resume-compares-history.md) |
-| K55 | fixed in 00c48fb | tests/consensus/test_upgrade.py::test_recovery_fetches_an_old_log_from_a_server_without_consent | [k55-old-log-is-fetched](k55-old-log-is-fetched.md) |
-| K56 | fixed in 00c48fb | tests/consensus/test_upgrade.py::test_first_commit_of_the_upgrade_stores_its_term_with_the_keys | [k56-recovery-outranks-dropped-log](k56-recovery-outranks-dropped-log.md) |
+| K55 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k55-old-log-is-fetched](k55-old-log-is-fetched.md) |
+| K56 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k56-recovery-outranks-dropped-log](k56-recovery-outranks-dropped-log.md) |
 | K57 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k57-upgrade-recovery-waits](k57-upgrade-recovery-waits.md), [archive](../decisions/archive.md) |
 | K58 | fixed in 424aef9, f8cd85c, 750e6a7 | tests/client/test_amendment_submission.py::test_returned_servers_are_asked_again_while_another_stays_silent; tests/node/test_election_clock.py::test_extension_can_commit_after_an_outage_that_outlasts_the_pause | [k58-extension-attempts](k58-extension-attempts.md), [k58-extension-window](k58-extension-window.md) |
 | K59 | fixed in 598d2cb | tests/node/test_evidence_repair.py | [k59-evidence-on-substitutes](k59-evidence-on-substitutes.md) |
@@ -90,19 +91,19 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K82 | fixed in 750e6a7 | tests/admin/test_amending.py::test_lock_is_held_during_the_commit_and_does_not_delay_an_extension | [k82-codes-file](k82-codes-file.md) |
 | K83 | fixed in 750e6a7 | tests/admin/test_roll_commands.py::test_header_is_the_first_record_that_is_no_data | [k83-misread-lists](k83-misread-lists.md) |
 | K84 | fixed in 750e6a7 | tests/admin/test_doubtful_rows.py::test_decision_on_a_duplicate_spares_the_identical_original | [k84-dropped-members](k84-dropped-members.md) |
-| K85 | fixed in fd31acb (members back within 150 s) | test_returning_members.py::test_members_who_missed_the_roster_get_it_when_they_return | [k85-returning-members](k85-returning-members.md) |
+| K85 | fixed in fd31acb, and by deposits for members who are away for over 20 s | test_returning_members.py::test_members_who_missed_the_roster_are_counted | [k85-returning-members](k85-returning-members.md) |
 | K86 | fixed in 1e2bad5 | tests/consensus/test_slow_disk.py::test_quorum_with_slow_disks_elects_a_leader | [k86-slow-fsync-election](k86-slow-fsync-election.md) |
-| K87 | fixed in 0c53e21 | test_lapsed_tickets.py::test_reserve_that_lost_its_network_is_not_split | [k87-lapsed-tickets](k87-lapsed-tickets.md) |
-| K88 | fixed in 0c53e21 for both scripts; 10 to 19 casts that expire one after another have no fix that lets no waiting cast expire (tried; xfail) | test_lapsed_tickets.py::test_casts_that_grew_old_in_an_outage_join_the_last_cluster | [k88-expiring-casts](k88-expiring-casts.md) |
+| K87 | fixed in 0c53e21 | test_lapsed_tickets.py::test_voters_who_lost_their_network_are_counted | [k87-lapsed-tickets](k87-lapsed-tickets.md) |
+| K88 | fixed by deposits | test_lapsed_tickets.py::test_casts_that_grew_old_in_an_outage_are_counted; test_voters_without_a_cluster.py::test_casts_that_expire_one_after_another_at_the_end_of_an_outage_are_counted | [k88-expiring-casts](k88-expiring-casts.md) |
 | K89 | fixed in a0e262c, 960e4ac | tests/consensus/test_leader_links.py::test_follower_with_a_broken_link_is_neither_live_nor_a_relay | [k89-relayed-follower](k89-relayed-follower.md) |
 | K90 | fixed | tests/node/test_ticks.py | [k90-suspended-machines](k90-suspended-machines.md), [ticks](../decisions/ticks.md) |
 | K91 | fixed in 424aef9, f8cd85c | tests/simulation/test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [k91-slow-clock-deadline](k91-slow-clock-deadline.md) |
 | K92 | fixed in 3dd3bc8 | tests/server/test_commands.py::test_roll_with_a_flipped_bit_is_refused | [k92-damaged-roll](k92-damaged-roll.md) |
-| K93 | fixed in 1e2bad5, 0c53e21, 4eb42e2, 051c337 | test_lapsed_tickets.py::test_repeated_short_outages_neither_hold_nor_split_the_reserve; tests/consensus/test_slow_disk.py::test_ledger_stays_live_without_interruption_on_a_slow_disk | [k93-lobby-holds](k93-lobby-holds.md), [k93-flapping-ledger](k93-flapping-ledger.md) |
+| K93 | fixed in 1e2bad5, 0c53e21, 4eb42e2, 051c337 | test_lapsed_tickets.py::test_repeated_short_outages_strand_nobody; tests/consensus/test_slow_disk.py::test_ledger_stays_live_without_interruption_on_a_slow_disk | [k93-lobby-holds](k93-lobby-holds.md), [k93-flapping-ledger](k93-flapping-ledger.md) |
 | K94 | fixed in a0e262c | tests/simulation/test_routed_barrier.py::test_first_barrier_passes_across_broken_links | [k94-routed-read-barrier](k94-routed-read-barrier.md) |
-| K95 | fixed in 10098b6, 876ac2b; open: every coordinator barred, and under 10 s of grace or a cast over 250 s old (xfail) | test_members_who_bar_every_coordinator_are_counted_in_a_short_grace | [k95-barred-coordinator](k95-barred-coordinator.md) |
+| K95 | fixed by deposits; no voter bars a coordinator | test_voters_without_a_cluster.py::test_members_with_two_failed_reservations_are_counted_in_a_short_grace | [k95-barred-coordinator](k95-barred-coordinator.md) |
 | K96 | fixed in cd4c43d | tests/server/test_request_limits.py | [k96-request-limit](k96-request-limit.md) |
-| K97 | fixed in cd4c43d, 607c54c, 424aef9 | tests/server/test_request_limits.py; tests/server/test_logs.py; tests/node/test_downtime.py::test_outage_during_key_generation_adds_no_rejected_report | [k97-unmetered-requests](k97-unmetered-requests.md), [k97-rejected-downtime-reports](k97-rejected-downtime-reports.md) |
+| K97 | fixed in cd4c43d, 607c54c, 424aef9 | tests/server/test_request_limits.py; tests/server/test_logs.py; tests/node/test_ticks.py::test_outage_during_key_generation_adds_no_rejected_tick | [k97-unmetered-requests](k97-unmetered-requests.md), [k97-rejected-downtime-reports](k97-rejected-downtime-reports.md) |
 | K98 | fixed | tests/node/test_ticks.py | [k98-false-outages](k98-false-outages.md), [ticks](../decisions/ticks.md) |
 | K99 | fixed in fa2147e, 3dd3bc8 | web/tests/browser/status-page.test.ts; tests/server/test_commands.py | [k99-stale-status](k99-stale-status.md) |
 | K100 | fixed in 6f12824 | tests/audit/test_tampering.py | [k100-verify-digests](k100-verify-digests.md) |
@@ -110,27 +111,27 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K102 | fixed in 3dd3bc8 | tests/server/test_commands.py::test_every_server_warns_of_evidence_that_one_holder_lacks | [k102-missing-evidence-warning](k102-missing-evidence-warning.md) |
 | K103 | fixed in 00c48fb (init) and ea0dedd (duplicate) | tests/server/test_commands.py::test_repeated_or_late_init_needs_all_servers_at_the_first_start, tests/server/test_peers.py::test_superseded_process_is_told_on_its_older_connection | [k103-duplicate-and-init](k103-duplicate-and-init.md) |
 | K104 | fixed in d993082 | web/tests/browser/closing.test.ts | [k104-final-site-and-next-election](k104-final-site-and-next-election.md) |
-| K105 | fixed in 424aef9 | tests/node/test_downtime.py::test_late_key_generation_is_an_outage_that_pauses_the_grace | [k105-late-key-generation](k105-late-key-generation.md) |
+| K105 | fixed in 424aef9 | tests/node/test_ticks.py::test_late_key_generation_is_an_outage_that_pauses_the_grace | [k105-late-key-generation](k105-late-key-generation.md) |
 | K106 | fixed in 607c54c | tests/server/test_stale_follower.py | [k106-stale-subtotal-denial](k106-stale-subtotal-denial.md) |
 | K107 | fixed in 598d2cb | tests/node/test_evidence_repair.py | [k107-export-with-silent-holders](k107-export-with-silent-holders.md) |
 | K108 | fixed in 598d2cb, 607c54c | tests/node/test_evidence_repair.py | [k108-ready-without-evidence](k108-ready-without-evidence.md) |
 | K109 | fixed in fb822d2 | tests/server/test_sockets.py | [k109-abort-after-peer-loss](k109-abort-after-peer-loss.md) |
-| K110 | fixed in f79016d, 2127ffe | test_last_roster.py::test_last_roster_counts_the_voters_who_missed_two_earlier_ones, test_false_absences.py | [k110-earlier-absences](k110-earlier-absences.md) |
+| K110 | fixed in f79016d, 2127ffe | test_last_roster.py::test_last_roster_counts_the_voters_who_missed_two_earlier_ones, test_last_roster.py | [k110-earlier-absences](k110-earlier-absences.md) |
 | K111 | fixed in 0c53e21, 051c337 (both devices) | tests/client/test_failover.py::test_admission_to_the_lobby_resets_the_backoff | [k111-gateway-change](k111-gateway-change.md) |
 | K112 | fixed | tests/node/test_ticks.py | [k112-boot-clock](k112-boot-clock.md), [ticks](../decisions/ticks.md) |
-| K113 | fixed in ea0dedd | tests/election/test_closing_record.py::test_registration_creates_a_file_that_every_release_reads | [k113-key-record-version](k113-key-record-version.md) |
-| K114 | fixed in 00c48fb; the saturated leader is not reproduced on whole servers, which depose it | tests/consensus/test_proved_commits.py::test_empty_servers_on_slow_links_report_their_transfer_before_any_election; tests/simulation/test_outage_monitor.py::test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced | [k114-empty-disks-on-slow-link](k114-empty-disks-on-slow-link.md) |
+| K113 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k113-key-record-version](k113-key-record-version.md) |
+| K114 | fixed in 00c48fb; the saturated leader is not reproduced on whole servers, which depose it | tests/consensus/test_proved_commits.py::test_empty_servers_on_slow_links_report_their_transfer_before_any_election; tests/simulation/test_live_list_monitor.py::test_leader_whose_link_cannot_carry_its_heartbeats_is_replaced | [k114-empty-disks-on-slow-link](k114-empty-disks-on-slow-link.md) |
 | K115 | fixed in e353b57 | web/tests/unit/voter.test.ts "an outage does not raise Firefox's delay" | [k115-firefox-reconnect-delay](k115-firefox-reconnect-delay.md) |
 | K116 | fixed in c6203b9 | tests/client/test_failover.py::test_hedges_of_a_slow_link_skip_no_region | [k116-hedges-skip-regions](k116-hedges-skip-regions.md) |
-| K117 | fixed in 512aa76, 0da995d: the cluster waits for the resume, unless it blocks an amendment. By reading, no release commits from a stored completion; a takeover needs the members' releases again | test_recovered_clusters.py::test_open_cluster_is_counted_only_after_the_officer_resumes | [k117-reopened-cluster](k117-reopened-cluster.md) |
+| K117 | fixed in 512aa76, 0da995d: the cluster waits for the resume, unless it blocks an amendment. By reading, no release commits from a stored completion; a takeover needs the members' releases again | test_recovered_clusters.py::test_members_of_an_open_cluster_are_counted_only_after_the_officer_resumes | [k117-reopened-cluster](k117-reopened-cluster.md) |
 | K118 | fixed in c6203b9 | tests/client/test_interrupted_casts.py::test_repeated_cast_without_servers_keeps_the_stored_receipt | [k118-repeated-vote-hides-receipt](k118-repeated-vote-hides-receipt.md) |
 | K119 | fixed in c6203b9, f7d6bc4 | web/tests/unit/voter.test.ts "a damaged state is replaced"; web/tests/unit/client.test.ts | [k119-damaged-page-state](k119-damaged-page-state.md) |
-| K120 | fixed in cd32b01 | test_last_roster.py::test_absences_delay_no_cast_after_two_minutes | [k120-absences-never-expire](k120-absences-never-expire.md) |
+| K120 | fixed in cd32b01 | test_last_roster.py::test_voter_who_missed_four_rosters_is_counted | [k120-absences-never-expire](k120-absences-never-expire.md) |
 | K121 | fixed in 84a595f | tests/audit | [k121-record-tool-errors](k121-record-tool-errors.md) |
 | K122 | fixed in 1478395 (an empty server fetched a dropped log) | tests/consensus/test_rollback.py::test_wiped_server_of_the_recovered_ledger_fetches_no_dropped_log | [k122-wiped-server-fetches-dropped-log](k122-wiped-server-fetches-dropped-log.md) |
 | K123 | fixed in 1478395 | tests/consensus/test_rollback.py::test_commit_in_one_key_directory_prevents_a_start_without_it | [k123-recorded-commit](k123-recorded-commit.md) |
-| K124 | fixed in cd32b01, 3cf2281 | test_last_roster.py::test_wait_for_dropouts_leaves_a_short_grace_the_time_for_a_second_roster | [k124-deal-timeout](k124-deal-timeout.md) |
-| K125 | fixed in 8c202e2: only a roster that the server built from verified joins is stored | test_returning_members.py::test_frame_that_a_peer_calls_a_roster_reaches_no_disk | [k125-share-on-disk](k125-share-on-disk.md) |
+| K124 | fixed in cd32b01, 3cf2281 | test_last_roster.py::test_clustermates_of_dropouts_are_counted_in_a_short_grace | [k124-deal-timeout](k124-deal-timeout.md) |
+| K125 | cannot occur: no roster is stored | test_returning_members.py::test_frame_that_a_peer_calls_a_roster_reaches_no_disk | [k125-share-on-disk](k125-share-on-disk.md) |
 | K126 | fixed in ee71ed5 | web/tests/browser/recovery.test.ts "opened again during the cast" | [k126-same-link-during-cast](k126-same-link-during-cast.md) |
 | K127 | fixed in 21ed7de | tests/admin/test_amending.py | [k127-addition-without-import-options](k127-addition-without-import-options.md) |
 | K128 | fixed; limit: `--pad-short-rows`, or one unquoted separator and an empty last cell in every row | tests/admin/test_roll_commands.py | [k128-title-lines-and-shifted-rows](k128-title-lines-and-shifted-rows.md), [member-list-import](../decisions/member-list-import.md) |
@@ -139,10 +140,10 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K131 | fixed in 84f20a6 | tests/client/test_interrupted_casts.py::test_replaced_code_does_not_resume_to_the_receipt_of_the_new_code | [k131-replaced-code-exports-receipt](k131-replaced-code-exports-receipt.md) |
 | K132 | fixed in bee81c5 | tests/server/test_request_limits.py | [k132-connect-body](k132-connect-body.md) |
 | K133 | fixed in bee81c5 | tests/admin/test_amending.py | [k133-amendments-file-mode](k133-amendments-file-mode.md) |
-| K134 | fixed in d6df5c6 | tests/node/test_downtime.py::test_disk_stalls_that_prevent_commits_pause_the_grace, ::test_slow_disks_that_complete_their_writes_are_no_outage | [k134-disk-stalls](k134-disk-stalls.md) |
+| K134 | fixed in d6df5c6 | tests/node/test_ticks.py::test_disk_stalls_that_prevent_commits_pause_the_grace, ::test_slow_disks_that_complete_their_writes_are_no_outage | [k134-disk-stalls](k134-disk-stalls.md) |
 | K135 | both leads reproduced (simulator only) and fixed in 0345d73 | tests/consensus/test_false_messages.py::test_interval_between_reelections_shrinks_while_no_later_term_is_claimed; tests/node/test_closing.py::test_server_with_a_hung_key_directory_neither_signs_nor_decrypts | [k135-reelection-interval-and-closing-writes](k135-reelection-interval-and-closing-writes.md) |
 | K136 | fixed in cb895db | tests/audit/test_export.py | [k136-slow-export-of-lost-evidence](k136-slow-export-of-lost-evidence.md) |
-| K137 | fixed in 86d683f; the last 3 s have no fix, since an earlier abort loses members who return then (tried; xfail) | test_returning_members.py::test_companions_in_the_last_seconds_of_the_grace_end_the_wait_for_members | [k137-late-companions](k137-late-companions.md) |
+| K137 | fixed by deposits | test_returning_members.py::test_survivors_and_voters_of_the_last_two_seconds_of_the_grace_are_counted | [k137-late-companions](k137-late-companions.md) |
 | K138 | fixed in cd03295 | tests/node/test_recovered_close.py::test_intact_servers_rejoin_a_ledger_that_was_recovered_after_the_result | [k138-commits-after-the-close](k138-commits-after-the-close.md) |
 | K139 | fixed | tests/admin/test_member_count.py, test_irregular_rows.py | [k139-title-as-header](k139-title-as-header.md), [member-list-import](../decisions/member-list-import.md) |
 | K140 | fixed in 9221cd2, e18345e | tests/admin/test_amending.py::test_copy_that_lacks_a_second_addition_does_not_call_the_member_removed | [k140-stale-copy-calls-member-removed](k140-stale-copy-calls-member-removed.md) |
@@ -154,7 +155,7 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K146 | fixed in a20cc1c | tests/server/test_commands.py::test_missing_roll_stops_the_server_with_a_json_line | [k146-start-up-errors](k146-start-up-errors.md) |
 | K147 | fixed in bc76653 | tests/node/test_recovered_close.py::test_key_directories_alone_restore_the_result | [k147-recovery-without-data](k147-recovery-without-data.md) |
 | K148 | fixed | tests/admin/test_member_count.py, test_irregular_rows.py | [k148-total-row](k148-total-row.md), [member-list-import](../decisions/member-list-import.md) |
-| K149 | fixed in 76b6db6, cc83b85, 41c244c | tests/node/test_downtime.py::test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks | [k149-withheld-reports](k149-withheld-reports.md) |
+| K149 | fixed in 76b6db6, cc83b85, 41c244c | tests/node/test_ticks.py::test_grace_stays_paused_while_restarted_servers_wait_for_their_clocks | [k149-withheld-reports](k149-withheld-reports.md) |
 | K150 | fixed in 76b6db6 | as K149 | [k150-blocked-close](k150-blocked-close.md) |
 | K151 | fixed in db57563 for one restoring server; see K271 for many | tests/node/test_evidence_repair.py::test_repair_over_slow_links_fetches_each_copy_once | [k151-repair-on-slow-links](k151-repair-on-slow-links.md) |
 | K152 | fixed in db57563, faef0d4 | tests/node/test_evidence_repair.py::test_wiped_substitute_is_ready_only_with_its_copy | [k152-wiped-substitute](k152-wiped-substitute.md) |
@@ -173,10 +174,10 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K165 | fixed in db57563 | tests/election/test_parallel.py | [k165-killed-worker](k165-killed-worker.md) |
 | K166 | fixed in db57563, faef0d4 | tests/admin/test_roll_commands.py::test_stated_number_in_another_format_needs_its_own_statement | [k166-stated-number-in-another-format](k166-stated-number-in-another-format.md) |
 | K167 | fixed in db57563 | tests/admin/test_roll_commands.py::test_byte_order_mark_contradicts_another_encoding | [k167-byte-order-mark-and-encoding](k167-byte-order-mark-and-encoding.md) |
-| K168 | fixed in cc83b85 | tests/node/test_downtime.py::test_restarted_server_does_not_blame_the_leader_for_an_earlier_outage | [k168-pause-before-restart](k168-pause-before-restart.md) |
+| K168 | fixed in cc83b85 | tests/node/test_ticks.py::test_restarted_server_does_not_blame_the_leader_for_an_earlier_outage | [k168-pause-before-restart](k168-pause-before-restart.md) |
 | K169 | fixed in 59b9281 | tests/consensus/test_rollback.py::test_damaged_commit_proof_names_its_file_and_the_remedy | [k169-damaged-commit-proof](k169-damaged-commit-proof.md) |
 | K170 | fixed in b0cd982 | web/tests/unit/exposure-history.test.ts | [k170-page-loses-sums](k170-page-loses-sums.md) |
-| K171 | fixed in b0cd982 | tests/client/test_interrupted_casts.py::test_truncated_state_without_a_checksum_states_the_strictest_exposure | [k171-damaged-old-state](k171-damaged-old-state.md) |
+| K171 | fixed in b0cd982 | tests/client/test_interrupted_casts.py::test_truncated_state_without_a_checksum_states_an_exposure | [k171-damaged-old-state](k171-damaged-old-state.md) |
 | K172 | fixed in 19d7c79 | tests/client/test_receipt_command.py::test_resume_saves_no_receipt_that_the_ledger_lacks | [k172-resume-saves-dropped-receipt](k172-resume-saves-dropped-receipt.md) |
 | K173 | fixed in 19d7c79 | tests/client/test_commands.py::test_vote_exits_while_a_name_lookup_hangs | [k173-hung-resolver](k173-hung-resolver.md) |
 | K174 | fixed in 05637f4 | web/tests/unit/voter.test.ts "another browser returns" | [k174-probe-delays-browsers](k174-probe-delays-browsers.md) |
@@ -184,31 +185,31 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K176 | fixed in 05637f4 | web/tests/browser/closing.test.ts, pages.test.ts | [k176-three-page-statements](k176-three-page-statements.md) |
 | K177 | fixed in 19d7c79 | tests/admin/test_malicious_server.py::test_comparison_of_all_servers_fails_on_an_invalid_result | [k177-all-servers-invalid-result](k177-all-servers-invalid-result.md) |
 | K178 | fixed in 4a0dfe1, 837da71 | tests/server/test_request_limits.py | [k178-http-preflight-and-errors](k178-http-preflight-and-errors.md) |
-| K179 | fixed in 5404c08 | test_last_roster.py::test_reports_in_an_earlier_grace_keep_no_voter_out_of_the_last_roster | [k179-reported-aborts](k179-reported-aborts.md) |
+| K179 | fixed in 5404c08 | test_last_roster.py::test_failed_reservations_in_an_earlier_grace_cost_no_vote | [k179-reported-aborts](k179-reported-aborts.md) |
 | K180 | fixed in 974ae55 | test_handover.py | [k180-lost-handovers](k180-lost-handovers.md) |
 | K181 | fixed in bfc5450 | tests/consensus/test_rollback.py::test_recovery_that_lacks_a_recorded_commit_waits_for_every_server | [k181-unanswered-holder](k181-unanswered-holder.md) |
-| K182 | fixed in a3ef756 (22 waiting), 06c10b1 (an age that any root measured) and 66adac0 (a repeated command). With under 22 waiting, an age without a witness equals K30's false one: no fix possible within five minutes (xfail) | test_lapsed_tickets.py::test_old_casts_that_return_to_another_root_are_seated_in_time; tests/protocol/test_repeated_cast.py | [k182-resumed-casts](k182-resumed-casts.md) |
+| K182 | fixed by deposits | test_lapsed_tickets.py::test_old_casts_that_resume_before_the_close_are_counted, ::test_old_casts_that_return_to_another_root_are_counted; tests/protocol/test_repeated_cast.py | [k182-resumed-casts](k182-resumed-casts.md) |
 | K183 | fixed in 2d25660 | tests/node/test_recovered_close.py::test_upgrade_of_a_long_ledger_stores_the_opening | [k183-opening-of-a-long-ledger](k183-opening-of-a-long-ledger.md) |
 | K184 | fixed in 358f543 | tests/client/test_early_connection.py, test_receipt_command.py; web/tests/unit/voter.test.ts | [k184-three-client-leads](k184-three-client-leads.md) |
 | K185 | fixed in e18345e | tests/server/test_request_limits.py::test_target_with_an_invalid_host_closes_the_connection | [k185-invalid-host-in-target](k185-invalid-host-in-target.md) |
 | K186 | fixed in e18345e | tests/admin/test_amending.py::test_amendment_needs_no_exclusive_lock_on_a_read_only_file | [k186-lock-on-nfs](k186-lock-on-nfs.md) |
 | K187 | partly fixed in c1af1e6 (100 servers start at 2.5 Mbit/s); open for 200 at 10 Mbit/s (xfail); simulation only | tests/consensus/test_proved_commits.py::test_cold_start_uses_relays_after_a_first_round_that_saturated_the_uplink; xfail ::test_cold_start_finishes_on_links_that_carry_a_running_ledger | [k187-first-round-on-slow-links](k187-first-round-on-slow-links.md) |
 | K188 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k188-upgrade-forgets-exposures](k188-upgrade-forgets-exposures.md), [archive](../decisions/archive.md) |
-| K189 | caused by dc1d773, undone in a9d690d; 795f782 restores the rule on top of K19's permits | tests/simulation/test_skipped_proofs.py | [k189-skipped-proof](k189-skipped-proof.md) |
+| K189 | cannot occur: every opening needs attestations | tests/simulation/test_unreserved_sums.py | [k189-skipped-proof](k189-skipped-proof.md) |
 | K190 | fixed in 0542c7f, which undoes K2's hold | test_slow_traffic_scenarios.py::test_outage_in_the_grace_costs_no_cast_of_the_minutes_before_the_close | [k190-long-hold](k190-long-hold.md) |
-| K191 | fixed in 791d4f2 | tests/node/test_downtime.py::test_restart_keeps_the_pause_of_an_outage_that_lacks_reports | [k191-forgotten-pause](k191-forgotten-pause.md) |
+| K191 | fixed in 791d4f2 | tests/node/test_ticks.py::test_restart_keeps_the_pause_of_an_outage_while_the_clocks_disagree | [k191-forgotten-pause](k191-forgotten-pause.md) |
 | K192 | fixed | tests/node/test_ticks.py | [k192-evicted-outage](k192-evicted-outage.md), [ticks](../decisions/ticks.md) |
-| K193 | fixed in 2cf0343, 06c10b1 | test_returning_members.py::test_survivors_join_companions_who_arrive_long_before_the_close | [k193-late-abort](k193-late-abort.md) |
-| K194 | fixed in 06c10b1, which replaces 4f11ff0 | test_lapsed_tickets.py::test_casts_are_seated_in_time_after_the_crash_of_their_root | [k194-root-crash](k194-root-crash.md) |
-| K195 | fixed in 78b9bcf | test_omission_watch.py::test_last_root_of_the_grace_waits_for_every_ticket | [k195-last-root](k195-last-root.md) |
-| K196 | fixed in 06c10b1, 71a9b00 | test_returning_members.py::test_stalled_cluster_of_held_casts_waits_for_its_members | [k196-old-cast-abort](k196-old-cast-abort.md) |
+| K193 | fixed in 2cf0343, 06c10b1 | test_returning_members.py::test_survivors_and_voters_long_before_the_close_are_counted | [k193-late-abort](k193-late-abort.md) |
+| K194 | fixed in 06c10b1, which replaces 4f11ff0 | test_lapsed_tickets.py::test_casts_are_counted_after_the_crash_of_their_root | [k194-root-crash](k194-root-crash.md) |
+| K195 | fixed in 78b9bcf | test_omission_watch.py::test_voters_are_counted_although_only_the_last_root_of_the_grace_works | [k195-last-root](k195-last-root.md) |
+| K196 | fixed in 06c10b1, 71a9b00 | test_returning_members.py::test_old_casts_and_returning_members_of_a_stalled_cluster_are_counted | [k196-old-cast-abort](k196-old-cast-abort.md) |
 | K197 | fixed in 91ac81e | tests/simulation/test_slow_barrier.py | [k197-receipts-on-slow-disks](k197-receipts-on-slow-disks.md) |
-| K198 | the missing blocker is fixed in 82185b5; no fix possible for the wait (xfail) | tests/node/test_election_clock.py::test_close_that_waits_for_a_slow_clock_names_the_clocks | [k198-slow-clocks-block-the-close](k198-slow-clocks-block-the-close.md) |
+| K198 | the missing blocker is fixed in 82185b5; the wait is a limit | tests/node/test_election_clock.py::test_close_that_waits_for_a_slow_clock_names_the_clocks, ::test_slow_clock_beside_a_stopped_server_delays_the_close | [k198-slow-clocks-block-the-close](k198-slow-clocks-block-the-close.md) |
 | K199 | fixed | tests/node/test_ticks.py | [k199-live-time-as-outage](k199-live-time-as-outage.md), [ticks](../decisions/ticks.md) |
 | K200 | a limit | tests/protocol/test_begin_time.py | [k200-delayed-welcome](k200-delayed-welcome.md), [ticks](../decisions/ticks.md) |
 | K201 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k201-old-verdicts](k201-old-verdicts.md), [archive](../decisions/archive.md) |
 | K202 | fixed in 222c8d7 | tests/node/test_evidence_repair.py::test_every_quorum_has_the_evidence_that_is_committed_while_a_region_is_down | [k202-archives-of-a-lost-region](k202-archives-of-a-lost-region.md) |
-| K203 | fixed in 7351883 | test_slow_traffic_scenarios.py::test_voter_who_returns_during_the_cluster_that_it_missed_shows_no_slow_traffic | [k203-returning-voter-hold](k203-returning-voter-hold.md) |
+| K203 | fixed in 7351883 | test_slow_traffic_scenarios.py::test_voter_who_returns_during_the_cluster_that_it_missed_is_counted | [k203-returning-voter-hold](k203-returning-voter-hold.md) |
 | K204 | fixed: `--resume` asks for the choice | tests/client/test_commands.py::test_resume_sends_no_choice_that_a_full_disk_failed_to_replace | [k204-resume-after-failed-write](k204-resume-after-failed-write.md), [questions-and-rules](../decisions/questions-and-rules.md) |
 | K205 | fixed in 63ab68f | tests/server/test_status.py::test_election_time_ignores_one_wrong_clock; web/tests/browser/schedule.test.ts | [k205-grace-end-from-one-clock](k205-grace-end-from-one-clock.md) |
 | K206 | fixed in 0518764 | tests/admin/test_irregular_rows.py::test_count_in_the_id_column_gets_no_code | [k206-labelled-totals](k206-labelled-totals.md) |
@@ -216,7 +217,7 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K208 | fixed in a4055ba | tests/admin/test_amending.py::test_addition_is_compared_by_the_name_in_the_columns, ::test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued | [k208-similar-additions](k208-similar-additions.md) |
 | K209 | fixed | tests/admin/test_restoration.py, test_amending.py, test_one_code_per_member.py | [k209-addition-between-recoveries](k209-addition-between-recoveries.md), [election-id-and-amendment-chains](../decisions/election-id-and-amendment-chains.md) |
 | K210 | fixed in e85c42c | web/tests/browser/schedule.test.ts | [k210-cut-off-region-says-closed](k210-cut-off-region-says-closed.md) |
-| K211 | fixed in ee2357d, and without a connection in 7e7839d; no fix possible for a step while the device is stopped (xfail); open if a command without a connection is killed (xfail) | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
+| K211 | fixed in ee2357d, and without a connection in 7e7839d; limits: a step while the device is stopped, or before a command without a connection is killed | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age, ::test_clock_step_while_the_device_is_stopped_shortens_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
 | K212 | fixed in 2127d58. Its script still exits with 1, since it expects JSON for an error | tests/client/test_slow_storage.py::test_write_that_failed_before_the_cast_does_not_end_it | [k212-write-failure-outcome](k212-write-failure-outcome.md) |
 | K213 | fixed in 318cb7b | tests/node/test_election_clock.py::test_stopped_servers_clock_error_does_not_add_up_with_later_ones | [k213-stopped-servers-clock](k213-stopped-servers-clock.md) |
 | K214 | fixed | tests/node/test_ticks.py | [k214-outages-after-a-recovery](k214-outages-after-a-recovery.md), [ticks](../decisions/ticks.md) |
@@ -224,9 +225,9 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K216 | fixed in 8655ba2, ee2357d | tests/protocol/test_begin_time.py::test_open_ballot_follows_a_dropped_extension_once_enough_servers_agree; tests/client/test_receipt_command.py | [k216-dropped-amendments](k216-dropped-amendments.md) |
 | K217 | fixed in f95bef3 | web/tests/browser/status-page.test.ts | [k217-status-after-sleep](k217-status-after-sleep.md) |
 | K218 | fixed: outages and the grace's end are certified as bounds | tests/node/test_ticks.py; test_clock_bounds.py | [k218-slow-witnesses](k218-slow-witnesses.md), [time-bounds](../decisions/time-bounds.md) |
-| K219 | fixed in b3fd78e: a handover made a replayed ticket pass as its gateway's (seed 1100542) | test_replayed_joins.py::test_replay_through_the_gateways_own_lobby_does_not_replace_its_ticket | [k219-replay-in-a-handover](k219-replay-in-a-handover.md) |
+| K219 | fixed in b3fd78e: a handover made a replayed ticket pass as its gateway's (seed 1100542) | test_replayed_joins.py::test_replay_through_the_gateways_own_lobby_does_not_cost_the_vote | [k219-replay-in-a-handover](k219-replay-in-a-handover.md) |
 | K220 | fixed in 91ac81e, 3ec945e, c45ce7a | tests/server/test_officer_api.py::test_acceptable_amendment_is_submitted_without_a_read_barrier; tests/client/test_amendment_submission.py::test_slow_read_asks_each_server_once | [k220-extension-on-slow-disks](k220-extension-on-slow-disks.md) |
-| K221 | the false reason is fixed in b439126. No fix possible for a new set, which overlaps a released one (xfail); the same set needs all of its members at once, and a prototype that restores the old subtotal loses its evidence | tests/simulation/test_dropped_voters.py; web/tests/browser/exposure.test.ts | [k221-dropped-voters](k221-dropped-voters.md) |
+| K221 | fixed by deposits | test_dropped_voters.py | [k221-dropped-voters](k221-dropped-voters.md) |
 | K222 | fixed | tests/node/test_ticks.py | [k222-future-outage](k222-future-outage.md), [ticks](../decisions/ticks.md) |
 | K223 | fixed in 803f923 | tests/admin/test_command_messages.py::test_commit_is_reported_if_the_output_is_on_a_full_disk | [k223-unreported-commit](k223-unreported-commit.md) |
 | K224 | headers and timeout fixed in 406bba7, parser errors in b66cac0; open after that attempt (xfail): the CPU of handshakes and WebSocket upgrades | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election, ::test_error_outside_the_routes_uses_the_budget | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
@@ -243,13 +244,13 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K235 | fixed in 34fa9e3 | web/tests/browser/status-page.test.ts | [k235-status-page-after-the-grace](k235-status-page-after-the-grace.md) |
 | K236 | fixed in 34fa9e3 | tests/node/test_key_generation.py::test_blocker_names_no_absent_server_once_all_have_confirmed | [k236-opening-waits-for-nobody](k236-opening-waits-for-nobody.md) |
 | K237 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k237-upgrade-denies-permits](k237-upgrade-denies-permits.md), [archive](../decisions/archive.md) |
-| K238 | fixed in 7c4aa8c (made likelier by 06c10b1) | test_returning_members.py::test_restarted_root_keeps_the_companions_of_a_stalled_cluster | [k238-restarted-root](k238-restarted-root.md) |
+| K238 | fixed in 7c4aa8c (made likelier by 06c10b1) | test_returning_members.py::test_survivors_are_counted_after_a_restart_of_all_servers | [k238-restarted-root](k238-restarted-root.md) |
 | K239 | caused by 318cb7b, fixed in e15f0d1 | tests/node/test_election_clock.py::test_stopped_server_does_not_keep_a_brief_error_of_the_median | [k239-stored-median](k239-stored-median.md) |
 | K240 | caused by 404eee4, fixed in 6ced5cf | tests/server/test_public_port.py::test_large_buffers_evict_no_seated_device | [k240-seated-voters-evicted](k240-seated-voters-evicted.md) |
 | K241 | caused by e85c42c, fixed in 637fccc | web/tests/browser/schedule.test.ts | [k241-ballot-hides-closing-time](k241-ballot-hides-closing-time.md) |
 | K242 | fixed: `--resume` asks for the choice | tests/client/test_commands.py::test_resume_sends_no_choice_that_a_full_disk_failed_to_replace | [k242-prompt-erases-silently](k242-prompt-erases-silently.md), [questions-and-rules](../decisions/questions-and-rules.md) |
 | K243 | fixed | tests/node/test_ticks.py | [k243-time-between-outages](k243-time-between-outages.md), [ticks](../decisions/ticks.md) |
-| K244 | fixed in 97269fa, b899187 and dafd945 (the stated reason); no fix possible for a write of over 10 s (xfail) | tests/simulation/test_slow_device_storage.py; tests/client/test_state_store.py::test_write_syncs_the_file_before_its_rename_and_the_directory_after; web/tests/unit/voter.test.ts "states the time of a slow write" | [k244-slow-device-storage](k244-slow-device-storage.md) |
+| K244 | fixed by deposits | tests/simulation/test_slow_device_storage.py; tests/client/test_state_store.py::test_write_syncs_the_file_before_its_rename_and_the_directory_after; web/tests/unit/voter.test.ts "states the time of a slow write" | [k244-slow-device-storage](k244-slow-device-storage.md) |
 | K245 | fixed | tests/admin/test_member_count.py, test_irregular_rows.py | [k245-unquoted-line-breaks](k245-unquoted-line-breaks.md), [member-list-import](../decisions/member-list-import.md) |
 | K246 | fixed in e00cbde | tests/admin/test_amending.py::test_full_name_is_similar_beside_another_first_or_last_name | [k246-name-variants](k246-name-variants.md) |
 | K247 | fixed in 4574d47 | tests/admin/test_restoration.py::test_missing_history_is_reported_until_voting_resumes | [k247-missing-history](k247-missing-history.md) |
@@ -257,10 +258,10 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K249 | fixed in 7ab6e02 | tests/client/test_receipt_command.py::test_record_does_not_advise_voting_again | [k249-advice-after-the-count](k249-advice-after-the-count.md) |
 | K250 | fixed in a3f193e | tests/client/test_commands.py::test_vote_ends_while_a_read_of_its_state_stalls | [k250-stalled-read](k250-stalled-read.md) |
 | K251 | fixed in 10fd998 | web/tests/browser/closing.test.ts | [k251-no-receipt-on-a-final-site](k251-no-receipt-on-a-final-site.md) |
-| K252 | open (xfail, one failed attempt: d92106c lost voters behind a broken link to a lagging root, and was undone in b07809d) | test_omission_watch.py::test_root_that_ignores_pings_does_not_get_the_voters_of_other_gateways | [k252-root-ignores-pings](k252-root-ignores-pings.md) |
-| K253 | open (xfail, one failed attempt: 3a40c0f lost members with slow storage, and was undone in 6893601) | test_short_grace.py::test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one, ::test_second_device_does_not_cost_a_member_with_slow_storage_the_vote | [k253-second-device-in-a-short-grace](k253-second-device-in-a-short-grace.md) |
-| K254 | fixed in 055ffaf | test_invented_clusters.py::test_voters_of_two_invented_clusters_need_four_companions_each; tests/ledger/test_exposure_proofs.py::test_second_exposure_needs_a_proof_within_the_budget | [k254-second-invented-mark](k254-second-invented-mark.md) |
-| K255 | fixed in 6274950; a disk that stays slow still pauses the ledger once for each 256 MiB of writes (xfail) | tests/server/test_storage.py::test_slow_disk_defers_wal_checkpoints_until_it_is_fast; xfail ::test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound | [k255-wal-checkpoints](k255-wal-checkpoints.md) |
+| K252 | fixed by deposits | test_omission_watch.py::test_voters_are_counted_although_the_root_ignores_tickets_and_pings | [k252-root-ignores-pings](k252-root-ignores-pings.md) |
+| K253 | fixed by deposits | test_short_grace.py::test_member_whose_seated_device_leaves_is_counted_on_the_waiting_one, ::test_second_device_does_not_cost_a_member_with_slow_storage_the_vote | [k253-second-device-in-a-short-grace](k253-second-device-in-a-short-grace.md) |
+| K254 | fixed in 055ffaf; a voter is now exposed only once | test_invented_clusters.py::test_voters_of_two_invented_clusters_are_counted; tests/ledger/test_exposure.py::test_second_cluster_cannot_reserve_an_exposed_voter | [k254-second-invented-mark](k254-second-invented-mark.md) |
+| K255 | fixed in 6274950; open: a disk that stays slow still pauses the ledger once for each 256 MiB of writes (xfail) | tests/server/test_storage.py::test_slow_disk_defers_wal_checkpoints_until_it_is_fast; xfail ::test_no_slow_commit_waits_for_the_checkpoint_at_the_wal_bound | [k255-wal-checkpoints](k255-wal-checkpoints.md) |
 | K256 | fixed in 2726937, 24e3709 | tests/audit/test_verify.py::test_receipts_are_checked_in_a_record_without_a_result | [k256-receipts-without-a-result](k256-receipts-without-a-result.md) |
 | K257 | fixed in 5f10e20 | tests/admin/test_irregular_rows.py::test_member_whose_id_is_a_count_hides_no_total_row | [k257-member-with-a-count-as-id](k257-member-with-a-count-as-id.md) |
 | K258 | fixed in 7531ba2 (the simulation only) | test_world.py::test_partition_that_begins_with_the_step_to_the_close_leaves_every_server_the_time | [k258-simulated-clock-step](k258-simulated-clock-step.md) |
@@ -268,9 +269,9 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K260 | fixed in 9a3cd59 | web/tests/browser/wrong-owner.test.ts | [k260-visible-suffix](k260-visible-suffix.md) |
 | K261 | fixed in 1a3ecd3 | tests/client/test_commands.py::test_failed_output_does_not_hide_a_saved_ballot | [k261-unwritable-streams](k261-unwritable-streams.md) |
 | K262 | fixed in e2999f4, bfd86cc | tests/audit/test_verify.py::test_decrypted_record_without_its_result_names_the_remedy | [k262-record-without-its-result](k262-record-without-its-result.md) |
-| K263 | open (xfail, one failed attempt) | test_short_grace.py::test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody | [k263-invalid-dealer-in-a-short-grace](k263-invalid-dealer-in-a-short-grace.md) |
-| K264 | fixed in d5058c2 | test_last_companions.py; tests/node/test_seating.py::test_added_exposed_voters_displace_no_member_of_a_last_roster | [k264-reported-companion](k264-reported-companion.md) |
-| K265 | fixed in f9d476c, 859954c, 4df35a1 (the simulation's checks only) | test_excuses.py::test_record_shows_no_outage_while_malicious_servers_complete_the_quorum, ::test_room_that_a_seated_member_leaves_is_no_room_for_a_waiting_voter | [k265-checker-errors](k265-checker-errors.md) |
+| K263 | fixed by deposits | test_short_grace.py::test_invalid_dealer_and_a_dropout_in_a_late_roster_strand_nobody | [k263-invalid-dealer-in-a-short-grace](k263-invalid-dealer-in-a-short-grace.md) |
+| K264 | fixed by deposits | test_last_roster.py::test_exposed_voters_are_counted_although_few_others_follow | [k264-reported-companion](k264-reported-companion.md) |
+| K265 | cannot occur: the simulation's checks no longer have those excuses | none | [k265-checker-errors](k265-checker-errors.md) |
 | K266 | fixed in 7d30d63 | tests/consensus/test_slow_disk.py::test_new_leader_keeps_its_role_on_equally_slow_disks, and the next | [k266-equally-slow-disks](k266-equally-slow-disks.md) |
 | K267 | fixed in 7e7839d. open: a tab that opens after the cast is 291 s old waits up to 285 s (xfail), and may then say "something went wrong" | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
 | K268 | fixed in 7e7839d | web/tests/browser/pages.test.ts | [k268-vote-again-after-the-close](k268-vote-again-after-the-close.md) |
@@ -279,15 +280,15 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K271 | open (remainder of K151; two attempts failed) | xfail tests/node/test_evidence_repair.py::test_repair_from_one_source_leaves_a_bare_quorum_live[50000] | [k271-repair-saturates-uplink](k271-repair-saturates-uplink.md) |
 | K272 | caused by K257's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_member_who_is_doubted_as_a_total_hides_no_subtotal | [k272-false-total-hides-a-subtotal](k272-false-total-hides-a-subtotal.md) |
 | K273 | caused by K246's fix, fixed in 39ddb4f | tests/admin/test_irregular_rows.py::test_only_columns_of_names_make_relatives_similar | [k273-relatives-called-equal](k273-relatives-called-equal.md) |
-| K274 | the false reason is fixed in 5b8f716, 10bc3e2; the cast still expires after five or more missed rosters (xfail; a prototype with a backoff of at most 10 s counts six misses but not eight, at little cost to others, and awaits the lobby sweeps) | tests/simulation/test_missed_rosters.py | [k274-missed-rosters](k274-missed-rosters.md) |
-| K275 | open (xfail); removing the hold passes the test, but was not measured under load and not kept | test_short_grace.py::test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted | [k275-held-casts-in-a-short-grace](k275-held-casts-in-a-short-grace.md) |
+| K274 | fixed by deposits | tests/simulation/test_missed_rosters.py | [k274-missed-rosters](k274-missed-rosters.md) |
+| K275 | fixed by deposits | test_short_grace.py::test_voters_who_reach_a_cut_off_gateway_late_in_the_grace_are_counted | [k275-held-casts-in-a-short-grace](k275-held-casts-in-a-short-grace.md) |
 | K276 | fixed in c9c0c73 | tests/simulation/test_lagging_routes.py | [k276-route-to-lagging-server](k276-route-to-lagging-server.md) |
 | K277 | fixed: only an operator declares a loss | tests/node/test_evidence_repair.py; tests/server/test_http_api.py | [k277-late-denial-discarded](k277-late-denial-discarded.md), [lost-evidence](../decisions/lost-evidence.md) |
-| K278 | fixed in eca69d5 | tests/simulation/test_outage_monitor.py::test_first_leader_after_a_cold_start_on_slow_disks_is_not_deposed; tests/simulation/test_outage_monitor.py::test_leader_that_lets_too_few_servers_be_live_is_deposed_on_slow_disks | [k278-cold-start-leader-deposed](k278-cold-start-leader-deposed.md) |
+| K278 | fixed in eca69d5 | tests/simulation/test_live_list_monitor.py::test_first_leader_after_a_cold_start_on_slow_disks_is_not_deposed; tests/simulation/test_live_list_monitor.py::test_leader_that_lets_too_few_servers_be_live_is_deposed_on_slow_disks | [k278-cold-start-leader-deposed](k278-cold-start-leader-deposed.md) |
 | K279 | fixed: only an operator declares a loss | tests/node/test_evidence_repair.py; tests/server/test_http_api.py | [k279-stale-denial](k279-stale-denial.md), [lost-evidence](../decisions/lost-evidence.md) |
 | K280 | open (xfail), no attempt | `tests/simulation/test_lagging_routes.py::test_messages_to_a_lagging_server_avoid_a_relay_with_a_broken_link` | [k280-cut-off-relay](k280-cut-off-relay.md) |
 | K281 | fixed | tests/client/test_api.py::test_timeout_names_the_error_of_a_server_that_answered | [k281-timeout-hides-answers](k281-timeout-hides-answers.md), [lost-evidence](../decisions/lost-evidence.md) |
-| K282 | open, not traced | none: its seeds no longer show it | [k282-failing-seeds](k282-failing-seeds.md) |
+| K282 | not seen in 96 fresh seeds of the standing cluster, which cannot rule out 1 in 450 | none: its seeds no longer show it | [k282-failing-seeds](k282-failing-seeds.md) |
 | K287 to K290 | fixed before any release: a malicious server or trustee could block a set, delete its evidence or spend the reserve | test_standing_malicious_server.py; tests/ledger/test_deposit_rules.py | [standing-cluster](../reviews/standing-cluster.md) |
 | K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
@@ -295,3 +296,6 @@ Rows that 0.6.0 did not touch name the tests of 0.5.0; each decision of 0.6.0 li
 | K294 | open (xfail) for rolls of over 21: a gateway requests only fallback deposits | test_fallback_requests.py | [restored-sets](../decisions/restored-sets.md) |
 | K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
 | K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
+| K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
+| K298 | fixed before any release: the lobby ignored tickets that were repeated after a coordinator's crash | test_coordinator_timeouts.py::test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refresh | [standing-lobby](../decisions/standing-lobby.md) |
+| K299 | fixed: on slow disks, a complaint about a committed entry made followers suspect an honest leader. Open (xfail): a false complaint still does | tests/consensus/test_censorship.py::test_complaint_makes_nobody_suspect_a_leader_with_slow_disks | [k299-complaints-on-slow-disks](k299-complaints-on-slow-disks.md) |

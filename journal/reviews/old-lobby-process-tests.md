@@ -1,6 +1,6 @@
 # Tests on real processes after the old lobby's deletion
 
-These are the changed and deleted tests outside the deterministic simulation. Nobody but their author has checked this list.
+These are the changed and deleted tests outside the deterministic simulation. They have had an [independent check](changed-tests-0.6.md).
 
 An election's first twelve members now deposit, and get their receipts with a later set. A test that needs receipts while voting is open does one of three things:
 

@@ -1,6 +1,6 @@
 # The tests of the deleted lobby
 
-These are the changes to `tests/simulation` and `tests/node` since a3841be3, for a check by someone who did not make them. That check is not done yet.
+These are the changes to `tests/simulation` and `tests/node` since a3841be3, for a check by someone who did not make them. [That check](changed-tests-0.6.md) is done.
 [The other directories](old-lobby-unit-tests.md) have their own list. `git diff a3841be3 452f7eb7 -- tests/simulation tests/node` shows each change.
 
 ## Changes to every scenario

@@ -1,7 +1,7 @@
 # The unit tests of the deleted lobby
 
 The standing cluster replaced the lobby's reserve, budgets, bars, reports and exposure proofs. This page lists what became of their tests in
-`tests/{ledger,protocol,privacy,page,fuzz,election}` and `web/tests/unit`. **Nobody but the author of the port has checked it yet.**
+`tests/{ledger,protocol,privacy,page,fuzz,election}` and `web/tests/unit`. It has had an [independent check](changed-tests-0.6.md).
 The earlier tests are in the parent of the commit "Port the unit tests and the device vectors to the standing cluster".
 
 Before the port, 83 tests failed and four modules did not load. One cause was a bug: translations of 0.1.0 to 0.5.0 were refused for the keys of the

@@ -1,0 +1,55 @@
+# The changed tests of 0.6.0
+
+An independent check of `git diff a3841be3 4eb59fa3 -- tests web/tests`, by a model that wrote none of it. The question was whether each fault test is as strict as before.
+
+It read the changed lines of every modified file, without imports, comments and long insertions, and with lines cut at 210 characters. It did not read the new test files.
+Deleted files were judged by their tests' names and the authors' lists. No browser test and no scenario of the independent check was run.
+
+## Strictness that was lost without need, and is restored
+
+No list named these.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `assert_counted`, in 174 test functions | It allowed the loss of every other timely voter without a deposit. | It allows only the `absent_voters` that a test names. Nine tests name some: devices that stay offline, or whose casts expire in an outage. No other voter was lost in the 319 cases. |
+| Five tests in `test_liveness.py`, `test_gateway_scenarios.py` and `test_invalid_tickets.py` | They required receipts, and then ended at a deposit's proof. Nothing checked the count. | They require that every deposit is counted. |
+| `test_thirty_voters_are_counted_unexposed…` | A second timeout of 30 s followed the first. | 30 s for both. |
+| `test_voters_get_receipts_although_followers_reach_only_the_leader` | A second timeout of 30 s followed the first 40 s. | 40 s for both. |
+| `test_vanishing_devices_cost_their_clustermates_no_second_attempt` | It passed if no clustermate dealt at all. | Each deals exactly once. |
+| `test_no_server_serves_the_election_key_across_close` | The assertion on `grace_ballot_count`. | It equals the ballots of the peer clusters. |
+| `test_subtotal_of_a_dropped_branch_counts_no_replaced_code` | It was the one other test that could lose any voter. | It loses none. |
+| `test_every_message_and_entry_type_is_forged` | The variant that required a rejected subtotal. | It always requires one. |
+
+## The two older questions
+
+**Inadmissible entries.** It is right to expect no rejected entry of these types, since an honest leader refuses them before the ledger. But the test then checked
+the committed ones with the product's own `verify_admissibility`, so a bug in that function would have hidden itself. Each must now also be a payload that production code submitted.
+
+**Liveness shorter than one sample interval.** Accepted. A server measures its time every 0.2 s, and the monitor samples every 0.25 s. Liveness at two successive samples thus
+spans a measurement, and liveness at one need not. The monitor can miss a false outage only if no quorum was live for 0.5 s at a time.
+
+## Weaker, and accepted
+
+| Change | Verdict |
+| --- | --- |
+| Exposure is allowed in the cases of "Assertions that became weaker" | It follows from the abort after 20 s and the deleted roster store. The voters are counted, and the privacy monitor now allows a device one peer sum instead of several. |
+| A deposit's proof meets a timeout that a receipt had to meet | That is the new promise. `assert_counted` ends every outage before it finishes the election, so these tests do not show a set under their fault. |
+| The deposit monitor exempts the voters of dropped sums from "in two peer sums" (in no list) | That is the limit K19. The privacy monitor still forbids two sums of one device. |
+| The time monitor and `check_outages` skip uncertain outages | The certificate marks them. But one uncertain tick exempts its whole outage, and the monitor does not ask whether any clock was wrong. |
+| Evidence survives the loss of `n - Q` disks after 10 s instead of 1 s | A real cost of erasure coding, which the threat model states. No test asserts the loss within those 10 s. |
+| `test_coordinator_that_does_not_wait_for_the_officer…` no longer requires a release (in no list) | A recovery now aborts the cluster. The attesters' own refusal is no longer reached there. |
+| The step `("confirm", 21)` became 15 (in no list) | A roster has 20 members instead of 30. The fault still precedes the quorum of confirmations. |
+| Smaller groups, and 40 devices instead of 160 for the planted bugs | The faults are the same, and each planted bug must still be caught. |
+| `grace_ballot_count` omits sets | Its label says "groups formed after the closing time", which a reader may take to include the last set. Left open. |
+| K25's seed 733024 is deleted | Four directed expected failures remain. |
+| `--same-person` in five amendment tests; stalled storage deposits instead of failing | Intended changes of the product. The tests still require the same code, and no deal. |
+| The log's tests after the append-only log; the deleted tests of internals | Each fault has a successor, or belongs to a deleted mechanism. |
+
+No seed of a remaining test changed. The new skips need `prometheus` or `promtool`.
+
+## Expected failures
+
+Thirteen expected failures described permanent limits: K7, K15, K16 (2), K19, K20 (2), K37, K38, K48, K198 and K211 (2). Each now passes, and asserts the limit's exact outcome.
+K18 has a new passing test. Every remaining expected failure names a bug that is open in [the list](../bugs/README.md).
+
+The leader that was deposed on slow disks is [K299](../bugs/k299-complaints-on-slow-disks.md).
