@@ -15,12 +15,17 @@ An independent check confirmed that this restores the original load, and does no
 | `4c71bfdc`, with attested load | 316 to 318 | 0 s | 0 s |
 | Each of the three, without load | 0 | 7 s | 14 s |
 
-## Still open
+## The older bug in the last row
 
-The last row is an older bug. A leader with a slow disk steps down if the last batch was certified quickly (`_is_quorum_fast` in `consensus/liveness.py`).
-On an idle ledger, that batch predates the slowdown of the followers' disks. The leader steps down needlessly, and the election on slow disks takes 7 to 14 s.
-The ledger is down for that time, so the pause is correct, and it only lengthens the grace.
+Since [K266](k266-equally-slow-disks.md), a leader with a slow disk steps down only if the last batch was certified within 0.75 s.
+On an idle ledger, that batch predated the slowdown of the followers' disks. The leader stepped down needlessly, once, and the election on slow disks took 7 to 14 s.
+The ledger was down for that time, so the recorded pause was correct.
 
-With `_is_quorum_fast` always false, both pauses are 0 s, which confirms the cause. That is no fix, since the only slow server would then remain the leader.
-A fix should count only a batch that was certified after the leader's slow write began. It has not been built.
-`test_disks_that_become_slow_on_an_idle_ledger_do_not_pause_the_grace` is the expected failure.
+| Option | Result |
+| --- | --- |
+| Count only a batch that was certified after the leader's last fast write (**chosen**) | Both pauses are 0 s. |
+| Never count a batch | Both pauses are 0 s, which confirmed the cause. But the only slow server would remain the leader. |
+| Treat an overdue batch as slow | Not built. It fails if the slow write begins over 0.75 s before the next batch. |
+
+- **Cost.** If only the leader's disk becomes slow on an idle ledger, it may step down at the next batch instead of before it.
+- **Test.** `test_disks_that_become_slow_on_an_idle_ledger_do_not_pause_the_grace`.

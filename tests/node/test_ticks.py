@@ -512,9 +512,6 @@ def test_slow_disks_that_complete_their_writes_are_no_outage(fsync_s, slow_ranks
     assert (list_outages(ceremony), get_pause_s(ceremony)) == ([], 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an idle leader steps down on a stale batch duration"
-)
 @pytest.mark.parametrize("slow_ranks", [(0, 1), (0, 1, 2, 3, 4)])
 def test_disks_that_become_slow_on_an_idle_ledger_do_not_pause_the_grace(slow_ranks):
     ceremony = Ceremony(5, open_s=10, close_s=20, grace_s=300)

@@ -29,6 +29,8 @@ class DiskMonitor:
         on_pending_write: Callable[[], None],
     ) -> None:
         self.is_slow = self.is_stalled = False
+        # When a wait for the issued writes last ended with `is_slow` false.
+        self.last_fast_write_s = -inf
         self._store = store
         self._clock = clock
         self._write_probe = write_probe
@@ -89,4 +91,6 @@ class DiskMonitor:
         # A write waits for one fsync or two, so a single threshold would flap on a steady disk.
         threshold_s = SLOW_WRITE_S / 2 if self.is_slow else SLOW_WRITE_S
         self.is_slow = self._clock.get_time_s() - started_s > threshold_s
+        if not self.is_slow:
+            self.last_fast_write_s = self._clock.get_time_s()
         self._wait_started_s, self.is_stalled = None, False

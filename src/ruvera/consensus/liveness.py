@@ -56,7 +56,8 @@ class FailureDetector:
         # The expiry of each server's last announcement of a pending write, and its `is_ready`.
         self._pending_writes: dict[int, tuple[float, bool]] = {}
         self._acknowledging_servers: set[int] = set()
-        self._is_quorum_fast = False
+        # When the last batch was certified, or -inf if it took FAST_BATCH_S or longer.
+        self._fast_batch_certified_s = -inf
         for server in context.live_servers:
             timeout_s = LIVE_TIMEOUT_S if server in voters else NEW_TERM_GRACE_S
             self._live_until_s[server] = now_s + timeout_s
@@ -80,7 +81,13 @@ class FailureDetector:
 
     def record_certified_batch(self, duration_s: float) -> None:
         """Record that a quorum has stored and signed a round's entries in `duration_s`."""
-        self._is_quorum_fast = duration_s < FAST_BATCH_S
+        now_s = self._context.clock.get_time_s()
+        self._fast_batch_certified_s = now_s if duration_s < FAST_BATCH_S else -inf
+
+    @property
+    def _is_quorum_fast(self) -> bool:
+        """Ignore a batch that predates this disk's slowdown, which other disks may share."""
+        return self._fast_batch_certified_s > self._context.disk_monitor.last_fast_write_s
 
     def record_pending_write(self, server: int, is_ready: bool, now_s: float) -> None:
         """Record that `server` waits for an fsync at `now_s`."""
