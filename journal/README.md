@@ -11,14 +11,17 @@ Models wrote every review here; none is an expert audit.
 - [The admission queue](decisions/admission-queue.md)
 - [Amendments](decisions/amendments.md)
 - [Readers of the API](decisions/api-readers.md)
+- [Each round is appended to a log file](decisions/append-only-log.md)
 - [Earlier releases are read by an archive](decisions/archive.md)
 - [Arrival tokens](decisions/arrival-tokens.md)
 - [Fewer bytes and cheaper proofs for a ballot](decisions/ballot-bytes-and-proofs.md)
 - [The cost of a ballot outside consensus](decisions/ballot-cpu.md)
+- [Applying a round as a batch](decisions/batch-application.md)
 - [Readiness covers the browser certificate](decisions/browser-certificates.md)
 - [Computation in the browser](decisions/browser-computation.md)
 - [A browser as a device](decisions/browser-device.md)
 - [Cancelling](decisions/cancelling.md)
+- [One state machine for a cast](decisions/cast-state-machine.md)
 - [Ed25519 lists or BLS aggregates in checkpoints](decisions/checkpoint-signatures.md)
 - [The client's transport and failover](decisions/client-transport.md)
 - [Close, decryption and the sampled audit](decisions/close-and-audit.md)
@@ -31,6 +34,7 @@ Models wrote every review here; none is an expert audit.
 - [Commitments and proofs](decisions/crypto-primitives.md)
 - [Fixed against adaptive grace](decisions/deal-grace.md)
 - [Deployment tools](decisions/deployment-tools.md)
+- [Deposits under overload](decisions/deposit-feedback.md)
 - [How the servers record deposits and assemble sets](decisions/deposit-holders.md)
 - [The deposit's format and the device's rules](decisions/deposits.md)
 - [Deterministic simulation, and the bugs it found](decisions/deterministic-simulation.md)
@@ -44,6 +48,7 @@ Models wrote every review here; none is an expert audit.
 - [A code works in one election, and a person is added once](decisions/election-id-and-amendment-chains.md)
 - [The election record and its verifier](decisions/election-record.md)
 - [What every server spends on a cluster](decisions/entry-cost.md)
+- [Erasure-coded evidence](decisions/erasure-coding.md)
 - [Evidence under lying peers](decisions/evidence-integrity.md)
 - [Bounding exposure](decisions/exposure-bound.md)
 - [Fast failure detection against false suspicions](decisions/failure-detection.md)
@@ -56,6 +61,7 @@ Models wrote every review here; none is an expert audit.
 - [The Hello in the upgrade request](decisions/hello-in-upgrade.md)
 - [An independent check that stays in the repository](decisions/independent-check-harness.md)
 - [Distributed key generation](decisions/key-generation.md)
+- [Restarts and exports with 10,000,000 members](decisions/large-roll.md)
 - [The last voters: a longer hold, and the reserve's leaks](decisions/last-voters.md)
 - [Replacing a failed leader sooner](decisions/leader-replacement.md)
 - [Direct fan-out or relays](decisions/ledger-fan-out.md)
@@ -98,6 +104,7 @@ Models wrote every review here; none is an expert audit.
 - [A rollback of all servers is reported by whoever holds a checkpoint](decisions/rollback-reports.md)
 - [Mixed rosters or slow devices together](decisions/rosters-by-speed.md)
 - [Where a ballot's CPU time goes at peak, and the ledger's round](decisions/round-cost.md)
+- [Fewer and cheaper rounds, and endorsers that check a surge](decisions/round-pacing.md)
 - [Exposure across a voter's devices](decisions/second-devices.md)
 - [The binding of libsecp256k1](decisions/secp256k1-binding.md)
 - [Peer look-ups, leaks and monitoring](decisions/server-operations.md)
@@ -110,7 +117,7 @@ Models wrote every review here; none is an expert audit.
 - [Simulator design](decisions/simulator-design.md)
 - [Slow devices: separate queues, batches, or nothing](decisions/slow-devices.md)
 - [A region's return, and a successor that resumes](decisions/standby-and-return.md)
-- [The lobby of an election with trustees](decisions/standing-lobby.md)
+- [The lobby of the standing cluster](decisions/standing-lobby.md)
 - [One start-up mode](decisions/startup-mode.md)
 - [The election state machine](decisions/state-machine.md)
 - [Keeping the ballot out of the stored state](decisions/stored-device-state.md)
@@ -141,17 +148,19 @@ Models wrote every review here; none is an expert audit.
 - [Three missed latency targets: levers and floors](measurements/latency-floors.md)
 - [The lobby's remaining targets](measurements/lobby-targets.md)
 - [Figures on one machine](measurements/one-machine-figures.md)
-- [Power loss on separate machines](measurements/power-loss.md)
+- [Real power loss](measurements/power-loss.md)
 - [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)
 - [Vector ballots and the standing cluster at the peak, on 8 servers](measurements/standing-cluster-at-peak.md)
 - [The standing cluster on 200 servers](measurements/standing-cluster-on-200-servers.md)
 - [Smaller storage faults](measurements/storage-observations.md)
+- [The old lobby and the standing cluster on the same traces](measurements/two-lobbies.md)
 - [Comparing latency policies in virtual time](measurements/virtual-latency.md)
 
 ## Reviews
 
 - [Review of the tests that 0.4.0 changed](reviews/changed-tests-0.4.md)
 - [Review of the tests that 0.5.0 changed](reviews/changed-tests-0.5.md)
+- [An election from the guides: postal votes, cancelling and the trustees' key part](reviews/election-from-the-guides.md)
 - [Eleventh review of release 0.4.0](reviews/eleventh-review.md)
 - [The independent check after the last fixes](reviews/final-independent-check.md)
 - [The independent check of the two-phase ledger](reviews/independent-check-0.4.md)
@@ -162,12 +171,15 @@ Models wrote every review here; none is an expert audit.
 - [Leads about the tools and the evidence](reviews/leads-tools.md)
 - [Review of the wait for mirrors](reviews/mirror-wait.md)
 - [Ninth review of release 0.4.0](reviews/ninth-review.md)
+- [Tests on real processes after the old lobby's deletion](reviews/old-lobby-process-tests.md)
+- [The tests of the deleted lobby](reviews/old-lobby-tests.md)
 - [The unit tests of the deleted lobby](reviews/old-lobby-unit-tests.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
 - [The last checks of 0.5.0](reviews/release-0.5-checks.md)
 - [Reviews of release 0.4.0](reviews/reviews-0.4.md)
 - [Review of rollback reports, mirrors, ticks and lost evidence](reviews/rollbacks-mirrors-and-ticks.md)
+- [Review of endorsed rounds, restored sets, the trustees' key part, the log and the time bounds](reviews/rounds-sets-and-key-part.md)
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
 - [Review of the standing cluster's secrecy and count](reviews/standing-cluster.md)
 - [Tenth review](reviews/tenth-review.md)

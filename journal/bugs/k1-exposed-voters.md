@@ -28,7 +28,7 @@ A model tester found it with random faults across the close, on real processes, 
 
 **Cause.** Ten companions ended the wait for absent members, although 20 exposed members need 80.
 
-**Fix.** The abort comes early only for enough companions, or when someone [cannot wait longer](../../docs/lobby-and-close.md#stalled-clusters).
+**Fix.** The abort comes early only for enough companions, or when someone [cannot wait longer](../../docs/lobby-and-close.md).
 The tester's run now counts 45 of 45. A cluster whose opening was lost in a crash also waits, while enough of its members are free to dissolve it.
 
 Our first versions caused [K193](k193-late-abort.md) and [K196](k196-old-cast-abort.md), whose file has the final rule.
