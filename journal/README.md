@@ -137,6 +137,7 @@ Models wrote every review here; none is an expert audit.
 - [Vector ballots](decisions/vector-ballots.md)
 - [No wrong outcome](decisions/voter-outcomes.md)
 - [The server runs its own WAL checkpoints](decisions/wal-checkpoints.md)
+- [Worker processes](decisions/worker-processes.md)
 
 ## Measurements
 
@@ -160,6 +161,7 @@ Models wrote every review here; none is an expert audit.
 
 - [Review of the tests that 0.4.0 changed](reviews/changed-tests-0.4.md)
 - [Review of the tests that 0.5.0 changed](reviews/changed-tests-0.5.md)
+- [The changed tests of 0.6.0](reviews/changed-tests-0.6.md)
 - [An election from the guides: postal votes, cancelling and the trustees' key part](reviews/election-from-the-guides.md)
 - [Eleventh review of release 0.4.0](reviews/eleventh-review.md)
 - [The independent check after the last fixes](reviews/final-independent-check.md)
