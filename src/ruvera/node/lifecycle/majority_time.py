@@ -15,6 +15,9 @@ from ruvera.serialization import Record
 POLL_INTERVAL_S = timing.PEER_TIMEOUT_S
 # A later reply has waited in a queue, and bounds the sender's clock too loosely.
 MAX_ROUND_TRIP_S = 2 * timing.PEER_TIMEOUT_S
+# A correct clock can lag this far behind a tick: by its own error, by that of the clock which dated
+# the tick, and by the round trip of that reading.
+MAX_CORRECT_LAG_S = 3 * MAX_ROUND_TRIP_S
 # A clock has passed a time once this many consecutive readings imply it. They span three turns of
 # the poll, so the readings of different clocks overlap in time.
 LASTING_READING_COUNT = 4
@@ -279,7 +282,7 @@ class MajorityTime:
     def _update_bounds(self) -> None:
         """Bound the true time: of any `minority + 1` clocks, at least one is right."""
         manifest, offsets_s = self._context.manifest, sorted(self._max_offsets_s.values())
-        proved_s = self._context.state.voting_ticks.get_proved_time_s() - MAX_ROUND_TRIP_S
+        proved_s = self._context.state.voting_ticks.get_proved_time_s() - MAX_CORRECT_LAG_S
         slow_count = bisect_left(offsets_s, proved_s - self._runtime.get_monotonic_s())
         minority = manifest.server_count - manifest.clock_majority
         # With more, the ticks are wrong.
