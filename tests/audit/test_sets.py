@@ -67,8 +67,8 @@ def write_set_record(
     if is_restored:
         restoration, ledger = create_restoration(ledger), DepositLedgerBuilder(election, kept_log)
         ledger.append_recovery(range(ledger.manifest.quorum))
-        assert ledger.append_entry(restoration).is_accepted
         ledger.resume_voting()
+        assert ledger.append_entry(restoration).is_accepted
     assert len(ledger.record_deposits([3, 20, 21]).conflicts) == 1
     electorate = None if uses_old_code else Electorate(election.roll, ledger.state.amendments)
     subtotal, evidence = create_set_evidence(election, key, deposits, electorate=electorate)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.amendments import AmendmentKind, AmendmentRejection
+from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_proof import verify_deposit_proof
 from ruvera.election.entries import Rejection
 from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
@@ -15,10 +15,6 @@ from tests.support.deposit_ledgers import (
     create_restoration,
     open_deposit_ledger,
 )
-
-
-class LostAmendmentError(Exception):
-    """The ledger rejects an amendment that a recovery has dropped."""
 
 
 @pytest.fixture
@@ -43,9 +39,9 @@ def ledger(dropped):
     return ledger
 
 
-def test_restored_set_has_its_first_id_and_replaces_newer_deposits(dropped, ledger):
+def test_restored_set_has_its_first_id_and_deposits(dropped, ledger):
     (first_set,) = dropped.state.deposits.open_sets.values()
-    ledger.record_deposits([9, 10])
+    ledger.record_deposits([10])
     assert ledger.append_entry(create_restoration(dropped)).is_accepted
     deposits = ledger.state.deposits
     restored_set = deposits.open_sets[first_set.set_id]
@@ -57,18 +53,38 @@ def test_restored_set_has_its_first_id_and_replaces_newer_deposits(dropped, ledg
     assert ledger.state.deposits.list_uncounted() == [(10, "waiting")]
 
 
-@pytest.mark.parametrize(
-    ("voter", "trustee_count", "rejection"),
-    [(9, 3, Rejection.VOTER_NOT_FREE), (9, 2, None), (10, 3, None)],
-    ids=["threshold", "below_threshold", "no_member"],
-)
-def test_newer_deposit_with_a_threshold_of_exclusive_checks_is_not_replaced(
-    dropped, ledger, voter, trustee_count, rejection
-):
-    ledger.record_deposits([voter])
+@pytest.mark.parametrize("trustee_count", [0, 2, 3])
+def test_newer_deposit_is_never_replaced(dropped, ledger, trustee_count):
+    ledger.record_deposits([9])
+    newer_deposit = ledger.state.deposits.get_deposit(9)
     for trustee in range(trustee_count):
         ledger.append_entry(ledger.create_honest_checks(trustee))
-    assert ledger.append_entry(create_restoration(dropped)).rejection == rejection
+    assert ledger.append_entry(create_restoration(dropped)).rejection == Rejection.VOTER_NOT_FREE
+    assert ledger.state.deposits.get_deposit(9) == newer_deposit
+
+
+def test_set_is_not_restored_after_a_newer_deposit_was_deleted(dropped, ledger):
+    ledger.record_deposits([9])
+    number = ledger.state.deposits.get_deposit(9).number
+    for trustee in range(2):
+        ledger.append_entry(ledger.create_checks(trustee, unusable=[number]))
+    assert not ledger.state.has_deposit(9)
+    assert ledger.append_entry(create_restoration(dropped)).rejection == Rejection.VOTER_NOT_FREE
+
+
+def test_repeated_deposit_does_not_prevent_the_restoration(dropped, ledger):
+    ledger.append_entry(ledger.attest_deposits([dropped.state.deposits.get_deposit(9).summary]))
+    assert ledger.state.has_deposit(9)
+    assert ledger.append_entry(create_restoration(dropped)).is_accepted
+
+
+def test_limit_restored_set_can_spend_the_reserve_of_later_deposits(dropped, ledger):
+    ledger.record_deposits([10, 11, 12])
+    assert ledger.append_entry(create_restoration(dropped)).is_accepted
+    assert ledger.commit_set(*ledger.state.deposits.open_sets.values()).is_accepted
+    ledger.end_grace()
+    assert ledger.state.is_total_final
+    assert ledger.state.deposits.list_uncounted() == [(x, "waiting") for x in (10, 11, 12)]
 
 
 def test_opening_and_restoration_have_lines_in_the_record(dropped, ledger):
@@ -78,7 +94,6 @@ def test_opening_and_restoration_have_lines_in_the_record(dropped, ledger):
 
 
 def test_only_an_entry_that_names_a_restored_deposit_proves_it(dropped, ledger):
-    ledger.record_deposits([9])
     ledger.append_entry(create_restoration(dropped))
     assert ledger.state.deposits.get_deposit(9).ledger_index is None
     ledger.record_deposits([9])
@@ -102,7 +117,15 @@ def test_restoration_needs_the_proof_of_exactly_its_deposits(dropped, ledger):
         replace(entry, opening=encode(dropped.prove_entry(opening.index - 1))),
         replace(entry, opening=encode(replace(opening, checkpoint=checkpoint))),
     ):
+        verdict = ledger.append_entry(ledger.sign_as_trustee(forged))
+        assert verdict.rejection == Rejection.VERIFICATION_FAILED
+
+
+def test_restoration_needs_the_signature_of_its_trustee(dropped, ledger):
+    entry = create_restoration(dropped, trustee=1)
+    for forged in (replace(entry, signature=b""), replace(entry, trustee=2)):
         assert ledger.append_entry(forged).rejection == Rejection.VERIFICATION_FAILED
+    assert ledger.append_entry(entry).is_accepted
 
 
 def expose_voter(ledger):
@@ -129,9 +152,6 @@ def test_set_is_not_restored_after_a_change(dropped, ledger, change_ledger, reje
     assert ledger.append_entry(create_restoration(dropped)).rejection == rejection
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LostAmendmentError, reason="a restoration does not wait for the officer"
-)
 @pytest.mark.parametrize("is_postal", [False, True])
 def test_amendment_of_a_dropped_member_survives_a_second_recovery(dropped, ledger, is_postal):
     amendment = (
@@ -143,11 +163,11 @@ def test_amendment_of_a_dropped_member_survives_a_second_recovery(dropped, ledge
     assert ledger.append_entry(amendment).is_accepted
     assert second_branch.append_recovery(range(ledger.manifest.quorum)).is_accepted
     assert second_branch.state.is_voting_paused
-    second_branch.append_entry(create_restoration(dropped))
-    verdict = second_branch.append_entry(amendment)
-    if verdict.rejection == AmendmentRejection.VOTER_DEPOSITED:
-        raise LostAmendmentError
-    assert verdict.is_accepted
+    restoration = create_restoration(dropped)
+    assert second_branch.append_entry(restoration).rejection == Rejection.AWAITING_OFFICER
+    assert second_branch.append_entry(amendment).is_accepted
+    second_branch.resume_voting()
+    assert second_branch.append_entry(restoration).rejection == Rejection.VOTER_NOT_FREE
 
 
 def test_abandonment_first_drops_only_the_deposit_that_blocks_the_last_set():

@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind
-from ruvera.election.deposit_entries import SetConfirmed, SetRestored
+from ruvera.election.deposit_entries import SetConfirmed, SetRestored, sign_trustee_entry
 from ruvera.election.entries import SubtotalCommitted, encode_entry
 from ruvera.ledger.deposits import UncountedReason
 from ruvera.serialization import encode
@@ -13,10 +13,6 @@ from tests.support.amendments import sign_next_amendment
 from tests.support.ledgers import create_resumption
 
 YES, NO = 0, 1
-
-
-class ReplacedBallotsError(Exception):
-    """The result has the ballots of a dropped set instead of the later deposits."""
 
 
 @pytest.fixture
@@ -34,7 +30,13 @@ def create_snapshots(election):
     return [host.disk.create_snapshot() for host in election.world.hosts]
 
 
-def recover_from_snapshots(election, snapshots):
+def resume_voting(election):
+    entry = create_resumption(election.get_state())
+    election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
+    election.wait_until(lambda: not election.get_state().is_voting_paused, 10, "resumption")
+
+
+def recover_from_snapshots(election, snapshots, should_resume=True):
     """Stop everything, and recover the servers without the trustees."""
     for trustee in election.trustees:
         trustee.crash()
@@ -53,9 +55,8 @@ def recover_from_snapshots(election, snapshots):
     )
     state = election.get_state()
     assert not state.deposits.open_sets and not state.ballot_count
-    if state.is_voting_paused:
-        nodes[0].context.replica.submit(encode_entry(create_resumption(state)))
-        election.wait_until(lambda: not election.get_state().is_voting_paused, 10, "resumption")
+    if state.is_voting_paused and should_resume:
+        resume_voting(election)
 
 
 def discard_unconfirmed_set(monitor, set_id):
@@ -100,24 +101,46 @@ def test_set_that_some_trustees_confirmed_after_the_grace_is_counted(election, c
     assert wait_for_counts(election, election.trustees[:3]) == (12, 0)
 
 
-@pytest.mark.parametrize("repeating_count", [0, 8])
-def test_counted_set_returns_although_its_deposits_were_dropped(election, repeating_count):
+def drop_counted_set(election, should_resume=True):
+    """Count 12 deposits without trustee 3, drop the last 8, and return their devices."""
     election.trustees[3].crash()
     add_depositors(election, 4)
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 8)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
-    recover_from_snapshots(election, snapshots)
-    election.wait_for_devices(
-        [
-            election.add_leaving_devices(1, voter_index=device.row.voter_index, choice=NO)[0]
-            for device in devices[:repeating_count]
-        ]
-    )
-    assert election.get_state().deposits.waiting_count == 4 + repeating_count
+    recover_from_snapshots(election, snapshots, should_resume)
+    assert election.get_state().deposits.waiting_count == 4
+    return devices
+
+
+def test_counted_set_returns_although_its_deposits_were_dropped(election):
+    drop_counted_set(election)
     # Trustee 3 has seen none of it, and gets the dropped public parts through the servers.
     assert wait_for_counts(election, election.trustees[1:]) == (12, 0)
     assert not election.get_state().deposits.list_uncounted()
+
+
+def test_limit_set_cannot_return_once_a_member_has_a_newer_deposit(election):
+    voter_indexes = [device.row.voter_index for device in drop_counted_set(election)]
+    devices = [election.add_leaving_devices(1, voter_index=x, choice=NO)[0] for x in voter_indexes]
+    election.wait_for_devices(devices)
+    assert election.get_state().deposits.waiting_count == 12
+    assert wait_for_counts(election, election.trustees[1:]) == (0, 0)
+    assert not list_entries(election, SetRestored)
+    reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
+    assert reasons == [UncountedReason.WAITING] * 12
+
+
+@pytest.mark.parametrize("pause_s", [20, 22])
+def test_trustee_that_runs_at_the_resumption_precedes_waiting_members(election, pause_s):
+    voter_indexes = [item.row.voter_index for item in drop_counted_set(election, False)]
+    election.trustees[1].start()
+    election.world.run_for(pause_s)
+    assert not list_entries(election, SetRestored)
+    for voter_index in voter_indexes:
+        election.add_devices(1, voter_index=voter_index, choice=NO)
+    resume_voting(election)
+    assert wait_for_counts(election, election.trustees[2:]) == (12, 0)
 
 
 @pytest.mark.xfail(
@@ -157,13 +180,8 @@ def test_limit_set_cannot_return_once_a_member_has_another_code(election):
     assert reasons == {UncountedReason.WAITING}
 
 
-UNCHECKED_DEPOSITS_BUG = pytest.mark.xfail(
-    strict=True, raises=ReplacedBallotsError, reason="any server can restore an unconfirmed set"
-)
-
-
-@pytest.mark.parametrize("is_checked", [True, pytest.param(False, marks=UNCHECKED_DEPOSITS_BUG)])
-def test_server_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is_checked):
+@pytest.mark.parametrize("is_checked", [True, False])
+def test_trustee_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is_checked):
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 12)
     election.world.run_for(3)
@@ -174,7 +192,11 @@ def test_server_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is
     (open_set,) = election.get_state().deposits.open_sets.values()
     opening = election.list_honest_nodes()[0].context.replica.prove_entry(open_set.opened_index)
     summaries = tuple(deposit.summary for deposit in open_set.members)
-    restoration = SetRestored(encode(opening), open_set.recovery_digest, summaries)
+    restoration = sign_trustee_entry(
+        election.manifest,
+        election.configuration.trustee_identities[3].signing_key,
+        SetRestored(3, encode(opening), open_set.recovery_digest, summaries),
+    )
     recover_from_snapshots(election, snapshots)
     discard_unconfirmed_set(election.deposits, open_set.set_id)
     election.schedule_close(600)
@@ -189,8 +211,4 @@ def test_server_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is
     assert len(election.get_state().deposits.pending) == 12
     election.list_honest_nodes()[0].context.replica.submit(encode_entry(restoration))
     election.world.run_for(1)
-    wait_for_counts(election, election.trustees[3 * is_checked :])
-    state = election.get_state()
-    if (state.counts, state.deposits.uncounted_count) == ((12, 0), 3):
-        raise ReplacedBallotsError
-    assert state.counts == (0, 12)
+    assert wait_for_counts(election, election.trustees[3 * is_checked :]) == (0, 12)

@@ -49,6 +49,7 @@ class Ledger:
     code_versions: Counter = field(default_factory=Counter)
     barred_keys: set[tuple[int, int]] = field(default_factory=set)
     pending: dict[int, Ballot] = field(default_factory=dict)
+    deleted_voters: set[int] = field(default_factory=set)  # Their last deposit was deleted.
     # For each deposit: whether each trustee that checked it takes it as exclusive.
     checks: dict[Ballot, dict[int, bool]] = field(default_factory=lambda: defaultdict(dict))
     open_sets: dict[int, tuple[Ballot, ...]] = field(default_factory=dict)
@@ -65,6 +66,7 @@ class Ledger:
     is_closed: bool = False
     # Only the invariants read these.
     recorded_ballots: set[Ballot] = field(default_factory=set)
+    last_deposits: dict[int, Ballot] = field(default_factory=dict)
     has_reserve: bool = False
     restored_ids: set[int] = field(default_factory=set)
 
@@ -145,7 +147,8 @@ class Ledger:
         require_invariant(not is_replay or voter in self.counted, "ended deposit returns")
         require_invariant(previous in (None, deposit), "proven deposit lost")
         self.recorded_ballots.add(deposit)
-        self.pending[voter] = deposit
+        self.pending[voter] = self.last_deposits[voter] = deposit
+        self.deleted_voters.discard(voter)
         return True
 
     def _apply_deposits_checked(self, entry: Entry) -> bool:
@@ -164,6 +167,7 @@ class Ledger:
         # A deposit that t trustees checked can be in the reserve, which then needs a refill.
         self.has_reserve &= len(self.checks[deposit]) < self.threshold
         del self.pending[deposit.voter]
+        self.deleted_voters.add(deposit.voter)
         self.barred_keys.add((deposit.voter, deposit.code_version))
         return True
 
@@ -201,10 +205,15 @@ class Ledger:
         exposed = set() if mutant == "restore_exposed_set" else self.exposed
         is_current = all(item.code_version == self.code_versions[item.voter] for item in members)
         is_free = busy_voters.isdisjoint(item.voter for item in members)
+        has_other_deposit = any(self.pending.get(item.voter, item) != item for item in members)
+        has_deleted_deposit = any(item.voter in self.deleted_voters for item in members)
         if (
             mutant == "no_restoration"
             or self.is_abandoned
             or entry.number in self.used_ids
+            or (self.awaits_officer and mutant != "restore_before_resumption")
+            or (has_other_deposit and mutant != "restore_replaces_deposit")
+            or (has_deleted_deposit and mutant != "restore_after_deletion")
             or not (entry.has_proof or mutant == "restore_unproven_set")
             or not (is_current or mutant == "restore_revoked_code")
             or not (is_free or mutant == "restore_busy_voter")
@@ -217,8 +226,9 @@ class Ledger:
         self.restored_ids.add(entry.number)
         for deposit in members:
             require_invariant(deposit.voter not in busy_voters, "overlapping sets")
-            if mutant != "restore_keeps_new_deposit" or self.pending.get(deposit.voter) == deposit:
-                self.pending.pop(deposit.voter, None)
+            last_deposit = self.last_deposits.setdefault(deposit.voter, deposit)
+            require_invariant(last_deposit == deposit, "set has another than the proven deposit")
+            self.pending.pop(deposit.voter, None)
             self.set_members.add(deposit.voter)
         self.has_reserve &= sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE
         return True

@@ -48,7 +48,9 @@ LEDGER_MUTANTS = {
     "restore_busy_voter": "a restored set may have a voter who is counted or in another sum",
     "restore_revoked_code": "a restored set may have a deposit under a withdrawn code",
     "restore_exposed_set": "exposed voters count toward the ten of a restored set",
-    "restore_keeps_new_deposit": "a restored set leaves its voters' newer deposits pending",
+    "restore_before_resumption": "a set may be restored before the officer resumes voting",
+    "restore_replaces_deposit": "a restored set may replace a voter's pending deposit",
+    "restore_after_deletion": "a restored set may have a voter whose last deposit was deleted",
     "cold_start_ignores_mirror": "a cold start does not ask the trustees",
 }
 TRUSTEE_MUTANTS = {

@@ -84,9 +84,9 @@ class VotingPhase:
             trustee.is_running = not are_trustees_lost
         if not are_trustees_lost and not ledger.recovery_count:
             self._verify_sets_finish()
+        self._resume_voting()
         self._verify_restoration()
         self._run_trustees(0.0)
-        self._resume_voting()
         ledger.apply_entry(Entry("grace_ended"))
         ledger.apply_entry(Entry("deposits_abandoned"))
         while ledger.reservations:
@@ -136,7 +136,8 @@ class VotingPhase:
         for number, (members, _) in self._opened_sets.items():
             busy_voters = {*ledger.counted, *ledger.set_members, *ledger.reservations}
             if all(
-                item.voter not in busy_voters | ledger.exposed
+                item.voter not in busy_voters | ledger.exposed | ledger.deleted_voters
+                and ledger.pending.get(item.voter, item) == item
                 and item.code_version == ledger.code_versions[item.voter]
                 for item in members
             ):
@@ -155,7 +156,7 @@ class VotingPhase:
             self._end_cluster()
 
     def _restore_set(self) -> None:
-        """Submit any set of any branch, or forge one from deposits that were ever sent."""
+        """As a malicious trustee, sign any set of any branch, or forge one from sent deposits."""
         if self._opened_sets and self._rng.random() < 0.8:
             number = self._rng.choice(sorted(self._opened_sets))
             entry = Entry("set_restored", number, self._opened_sets[number][0], True)
@@ -384,6 +385,12 @@ class VotingPhase:
             for voter, version in self._officer_versions.items():
                 for _ in range(version - ledger.code_versions[voter]):
                     ledger.apply_entry(Entry("amended", voter))
+            for number in ledger.restored_ids:
+                is_current = all(
+                    item.code_version >= self._officer_versions[item.voter]
+                    for item in self._opened_sets[number][0]
+                )
+                require_invariant(is_current, "restored set blocks an amendment")
             # The officer accepts a ballot that preceded the amendment and now blocks it.
             self._officer_versions = Counter(
                 {

@@ -119,12 +119,14 @@ class DepositLedgerBuilder(LedgerBuilder):
         return self.append_entry(entries.ClusterAborted(cluster_id))
 
 
-def create_restoration(ledger: LedgerBuilder) -> deposit_entries.SetRestored:
+def create_restoration(ledger: LedgerBuilder, trustee: int = 1) -> deposit_entries.SetRestored:
     """Return the entry that restores the last open set of `ledger` on another branch."""
     *_, open_set = ledger.state.deposits.open_sets.values()
     summaries = tuple(deposit.summary for deposit in open_set.members)
     opening = encode(ledger.prove_entry(open_set.opened_index))
-    return deposit_entries.SetRestored(opening, open_set.recovery_digest, summaries)
+    entry = deposit_entries.SetRestored(trustee, opening, open_set.recovery_digest, summaries)
+    key = ledger.election.trustee_identities[trustee].signing_key
+    return sign_trustee_entry(ledger.manifest, key, entry)
 
 
 def count_in_last_set(ledger: LedgerBuilder, voters: Sequence[int]) -> list[int]:

@@ -277,18 +277,19 @@ def test_voter_is_in_no_third_set(servers, trustee):
 
 @pytest.mark.parametrize("recovery_count", [1, 2])
 def test_dropped_set_is_restored_with_the_same_sum(servers, trustee, recovery_count):
+    servers.record_deposits([0])
     size = len(servers.ledger.log)
-    set_id = run_set(servers, trustee, TEN_VOTERS)
+    set_id = run_set(servers, trustee, range(1, 10))
     (release,) = set(servers.list_submissions(SetReleased))
     for _ in range(recovery_count):
         trustee.crash()
-        servers.truncate_ledger(size)
-        if not servers.ledger.state.recoveries:
-            servers.record_deposits([0], seed=1)
-        servers.recover_ledger(len(servers.ledger.log))
+        servers.recover_ledger(size)
         size = len(servers.ledger.log)
         servers.submissions.clear()
         trustee.start()
+        run_trustee(trustee)
+        assert not servers.ledger.state.deposits.open_sets
+        servers.ledger.resume_voting()
         run_trustee(trustee)
         servers.confirm_set(set_id)
         run_trustee(trustee)
@@ -322,8 +323,8 @@ def test_limit_restored_set_is_refused_after_a_rival_of_another_dropped_branch(s
     trustee.start()
     rival_id = run_set(servers, trustee, range(1, 11))
     servers.recover_ledger(size)
-    assert servers.ledger.append_entry(restoration).is_accepted
     servers.ledger.resume_voting()
+    assert servers.ledger.append_entry(restoration).is_accepted
     run_trustee(trustee)
     assert list_signed_sets(servers, SetConfirmed | SetReleased) == [rival_id]
     assert trustee.trustee.get_status().refused_set_count == 1

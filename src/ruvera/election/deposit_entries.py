@@ -96,15 +96,17 @@ class SetOpened(Record, frozen=True, tag="set_opened"):
 
 
 class SetRestored(Record, frozen=True, tag="set_restored"):
-    """Opens a set that a recovery has dropped again, with the same deposits and the same ID.
+    """Opens a dropped set that `trustee` confirmed again, with the same deposits and the same ID.
 
     `opening` is the encoded ProvenEntry of its SetOpened on the dropped branch. That verdict's
-    `members_digest` covers the other fields, so the entry needs no signature.
+    `members_digest` covers `recovery_digest` and `deposits`.
     """
 
+    trustee: Index
     opening: bytes
     recovery_digest: bytes
     deposits: Annotated[tuple[DepositSummary, ...], Meta(max_length=MAX_SET_SIZE)]
+    signature: bytes = b""
 
 
 class SetConfirmed(Record, frozen=True, tag="set_confirmed"):
@@ -139,9 +141,9 @@ class DepositsAbandoned(Record, frozen=True, tag="deposits_abandoned"):
 
 
 # The entries that carry one trustee's signature on `compute_trustee_digest`.
-TrusteeEntry = DepositsChecked | SetConfirmed | SetReleased
+TrusteeEntry = DepositsChecked | SetRestored | SetConfirmed | SetReleased
 # All that a trustee may submit.
-TrusteeSubmission = TrusteeEntry | DepositVoided | SetRestored
+TrusteeSubmission = TrusteeEntry | DepositVoided
 DepositEntry = DepositsRecorded | SetOpened | DepositsAbandoned | TrusteeSubmission
 
 _TrusteeEntryT = TypeVar("_TrusteeEntryT", bound=TrusteeEntry)

@@ -160,6 +160,15 @@ class DepositState:
             or voter_index in self._deletion_reasons
         )
 
+    def has_conflicting_deposit(self, item: DepositSummary) -> bool:
+        """Return whether the voter of `item` has an uncounted deposit, unless `item` is pending.
+
+        A deleted deposit also conflicts, since its device may have had the proof.
+        """
+        pending_deposit = self.get_pending_deposit(item.voter_index)
+        is_pending = pending_deposit is not None and pending_deposit.digest == item.digest
+        return not is_pending and self.has_uncounted_deposit(item.voter_index)
+
     def get_pending_deposit(self, voter_index: int) -> RecordedDeposit | None:
         """Return the voter's deposit, unless a set has taken it."""
         return None if voter_index in self._set_ids else self._deposits.get(voter_index)
@@ -275,12 +284,11 @@ class DepositState:
                 self._deposits[item.voter_index] = deposit._replace(ledger_index=ledger_index)
 
     def restore_deposits(self, summaries: Iterable[DepositSummary]) -> list[RecordedDeposit]:
-        """Number and add the members of a dropped set, in place of their voters' pending ones."""
+        """Number and add the members of a dropped set. Those that are pending keep their proof."""
         members = []
         for item in summaries:
             if previous := self._deposits.get(item.voter_index):
                 self.pending.remove_deposit(previous.number)
-            if previous and previous.digest == item.digest:
                 members.append(self._add_deposit(item, previous.holders, previous.ledger_index))
             else:
                 members.append(self._add_deposit(item, (), None))

@@ -6,6 +6,8 @@ restart, a lost submission and a recovery need no handling of their own.
 
 from collections.abc import Callable, Iterator, Set
 
+from msgspec.structs import replace
+
 from ruvera.election.amendments import VotingResumed
 from ruvera.election.deposit_entries import (
     DepositVoided,
@@ -46,7 +48,10 @@ class Decisions:
         ]
 
     def list_restorations(self) -> list[SetRestored]:
-        """Return an entry for each recorded set that a recovery has dropped, if it can return."""
+        """Return an entry for each recorded set that a recovery has dropped, if it can return.
+
+        That includes a pause: a server then keeps the entry, and submits it at the resumption.
+        """
         state = self._ledger.state
         return [item for item in self._dropped_sets if not find_restoration_obstacle(state, item)]
 
@@ -111,11 +116,11 @@ class Decisions:
                 yield SetReleased(index, set_id, partial_sum)
 
     def _create_restoration(self, open_set: OpenSet) -> SetRestored:
-        opening = self._ledger.log.prove_entry(open_set.opened_index)
+        opening, index = self._ledger.log.prove_entry(open_set.opened_index), self._context.index
         if isinstance(entry := decode_entry(opening.payload), SetRestored):
-            return entry
+            return replace(entry, trustee=index, signature=b"")
         summaries = tuple(deposit.summary for deposit in open_set.members)
-        return SetRestored(encode(opening), open_set.recovery_digest, summaries)
+        return SetRestored(index, encode(opening), open_set.recovery_digest, summaries)
 
     def _check_deposit(self, deposit: RecordedDeposit) -> Check | None:
         eligibility = self._get_eligibility(deposit.voter_index)

@@ -60,10 +60,12 @@ class Submitter:
         context, decisions = self._context, self._decisions
         checks = list(islice(decisions.iterate_checks(), MAX_CHECK_COUNT))
         voids = list(islice(decisions.iterate_voids(), MAX_UNCOMMITTED_VOID_COUNT))
-        unsigned_entries: list[TrusteeSubmission] = [*decisions.list_restorations(), *voids]
-        set_entries = list(decisions.iterate_set_entries())
-        due_keys = self._select_due_keys([*checks, *unsigned_entries, *set_entries])
-        entries: list[TrusteeEntry] = [entry for entry in set_entries if entry in due_keys]
+        set_entries: list[TrusteeEntry] = [
+            *decisions.list_restorations(),
+            *decisions.iterate_set_entries(),
+        ]
+        due_keys = self._select_due_keys([*checks, *voids, *set_entries])
+        entries = [entry for entry in set_entries if entry in due_keys]
         if due_checks := [item for item in checks if item in due_keys]:
             exclusive, fallback, unusable = (
                 tuple(number for number, check in due_checks if check is kind)
@@ -74,7 +76,7 @@ class Submitter:
             )
         for entry in entries:
             yield sign_trustee_entry(context.manifest, context.identity.signing_key, entry)
-        yield from (entry for entry in unsigned_entries if entry in due_keys)
+        yield from (entry for entry in voids if entry in due_keys)
 
     async def submit_entry(self, entry: TrusteeSubmission) -> None:
         """Make one attempt to have a server accept `entry`."""

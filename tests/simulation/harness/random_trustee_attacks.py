@@ -5,7 +5,13 @@ from functools import partial
 from math import inf
 from random import Random
 
-from ruvera.election.deposit_entries import SetConfirmed
+from ruvera.election.deposit_entries import (
+    ConflictReason,
+    DepositsRecorded,
+    DepositSummary,
+    SetConfirmed,
+    SetRestored,
+)
 from ruvera.serialization import Record
 from tests.simulation.harness.final_checks import finish_election
 from tests.simulation.harness.malicious_election import MaliciousElection
@@ -156,11 +162,27 @@ def _recover_ledger(election: TrusteeAttackElection, operators: Operators, backu
 
 
 def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) -> None:
-    """Require each set that an honest trustee confirmed, unless a member is in another sum."""
+    """Require each set that an honest trustee confirmed, unless a member has another ballot."""
     state = election.get_state()
+    last_digests: dict[int, bytes] = {}  # By voter, of the recorded deposits.
+    for _, entry, verdict in election.ledger.entries:
+        if verdict.is_accepted and isinstance(entry, DepositsRecorded):
+            conflicts = (x for x in verdict.conflicts if x.reason is not ConflictReason.RESERVED)
+            skipped_voters = {item.voter_index for item in conflicts}
+            deposits = (item for item in entry.deposits if item.voter_index not in skipped_voters)
+            last_digests.update((item.voter_index, item.digest) for item in deposits)
+
+    def has_other_deposit(item: DepositSummary) -> bool:
+        return last_digests.get(item.voter_index, item.digest) != item.digest
+
+    for restoration in list_entries(election, SetRestored):
+        if any(map(has_other_deposit, restoration.deposits)):
+            raise ViolationError("P1", "a restored set has replaced a recorded deposit")
     for set_id in sorted(set_ids):
         if not state.deposits.is_set(set_id) and not any(
-            state.get_receipt_index(voter) is not None or state.deposits.is_exposed(voter)
-            for voter in election.deposits.sets[set_id].voter_indexes
+            state.get_receipt_index(member.voter_index) is not None
+            or state.deposits.is_exposed(member.voter_index)
+            or has_other_deposit(member.summary)
+            for member in election.deposits.sets[set_id].members
         ):
             raise ViolationError("P1", f"the dropped set {set_id.hex()[:6]} was not restored")

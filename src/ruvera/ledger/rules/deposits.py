@@ -25,7 +25,6 @@ from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.receipt import verify_proven_entry
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.deposits import OpenSet, list_checks
-from ruvera.ledger.pending_deposits import Check
 from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import judge_statements
 from ruvera.ledger.state import ElectionState
@@ -105,18 +104,19 @@ def judge_set_opened(state: ElectionState, entry: SetOpened) -> Verdict:
 
 
 def judge_set_restored(state: ElectionState, entry: SetRestored) -> Verdict:
-    if rejection := find_restoration_obstacle(state, entry):
-        return Verdict(rejection)
     opening = _decode_proven_entry(entry.opening)
     verify_proven_entry(state.manifest, opening)
     members_digest = _hash_members(state, entry.recovery_digest, entry.deposits)
     if decode_verdict(opening.verdict).members_digest != members_digest:
         raise VerificationError("the proven entry did not open a set of these deposits")
-    return Verdict()
+    if rejection := find_restoration_obstacle(state, entry):
+        return Verdict(rejection)
+    # Checked last, so that this rejection identifies an entry that lacks only the resumption.
+    return Verdict(Rejection.AWAITING_OFFICER if state.is_voting_paused else None)
 
 
 def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejection | None:
-    """Return why `state` cannot have the set of `entry`, if it cannot."""
+    """Return why `state` cannot have the set of `entry` even when voting is not paused."""
     deposits, amendments = state.deposits, state.amendments
     if state.is_online_total_final or deposits.is_abandoned:
         return Rejection.WRONG_PHASE
@@ -126,26 +126,11 @@ def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejec
             not amendments.has_key(voter)
             or item.granted_key != amendments.get_granted_key(voter)
             or not state.is_free(voter)
-            or deposits.get_set_id(voter) is not None
-            or _has_other_checked_deposit(state, item)
+            or deposits.has_conflicting_deposit(item)
         ):
             return Rejection.VOTER_NOT_FREE
     exclusive_count = deposits.count_exclusive(entry.deposits)
     return Rejection.SET_TOO_SMALL if exclusive_count < MIN_SET_SIZE else None
-
-
-def _has_other_checked_deposit(state: ElectionState, member: DepositSummary) -> bool:
-    """Return whether `t` trustees have checked another deposit of the voter as exclusive.
-
-    No honest trustee that confirmed a set of the voter does so. The set then lacked `t`
-    confirmations, so its sum was never released, and the newer deposit can count.
-    """
-    deposit = state.deposits.get_pending_deposit(member.voter_index)
-    if deposit is None or deposit.digest == member.digest:
-        return False
-    manifest, pending = state.manifest, state.deposits.pending
-    checks = [pending.get_check(deposit.number, index) for index in range(manifest.trustee_count)]
-    return checks.count(Check.EXCLUSIVE) >= manifest.trustee_threshold
 
 
 def _hash_members(

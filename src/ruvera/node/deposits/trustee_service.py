@@ -5,11 +5,12 @@ from collections.abc import Iterable, Sequence
 from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply, TrusteeShare
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.deposit_entries import SetRestored, TrusteeSubmission
-from ruvera.election.entries import encode_entry, try_decode_entry
+from ruvera.election.entries import Rejection, encode_entry, try_decode_entry
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
+from ruvera.node.deposits.deferred_restorations import DeferredRestorations
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.verification import verify_public_part
 from ruvera.node.timing import PEER_TIMEOUT_S
@@ -27,6 +28,7 @@ class TrusteeService:
         self._context = context
         self._table = table
         self._copier = copier
+        self._deferred_restorations = DeferredRestorations(context)
         self._buckets = [
             TokenBucket(context.runtime, PEER_TIMEOUT_S, lambda: MAX_ENTRIES_PER_S)
             for _ in context.manifest.trustees
@@ -47,8 +49,9 @@ class TrusteeService:
         """Submit the trustee's own entry once, if the committed ledger would accept it."""
         context = self._context
         entry = try_decode_entry(payload) if len(payload) <= MAX_PAYLOAD_BYTES else None
-        if not isinstance(entry, TrusteeSubmission | TrusteeKeyEntry) or (
-            not isinstance(entry, SetRestored) and entry.trustee != trustee_index
+        if (
+            not isinstance(entry, TrusteeSubmission | TrusteeKeyEntry)
+            or entry.trustee != trustee_index
         ):
             return SubmissionReply("not_own_entry")
         if not context.replica.is_live:
@@ -58,6 +61,8 @@ class TrusteeService:
         verdict = judge_entry(context.state, entry)
         if verdict.is_accepted:
             context.replica.submit(encode_entry(entry))
+        elif isinstance(entry, SetRestored) and verdict.rejection == Rejection.AWAITING_OFFICER:
+            self._deferred_restorations.add_entry(entry)
         return SubmissionReply(verdict.rejection and str(verdict.rejection))
 
     def exchange_public_deposits(self, publics: Iterable[PublicDeposit]) -> tuple[bytes, ...]:

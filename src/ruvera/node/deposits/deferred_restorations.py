@@ -1,0 +1,37 @@
+"""Submits the restorations that trustees sent during a pause as soon as voting resumes.
+
+One member's new deposit or seat makes a restoration impossible. Each needs a round trip to a device
+after the resumption, so these entries commit first. No safety rule depends on that order.
+"""
+
+from ruvera.election.amendments import VotingResumed
+from ruvera.election.deposit_entries import SetRestored, compute_set_id
+from ruvera.election.entries import Entry, Verdict, encode_entry
+from ruvera.node.context import NodeContext
+
+# Over twice a trustee's longest retry delay. It bounds how many servers submit the same set.
+MAX_AGE_S = 10.0
+
+
+class DeferredRestorations:
+    """Keeps one entry for each dropped set, in memory."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        # By set ID: the monotonic time of the last request, and its entry.
+        self._requests: dict[bytes, tuple[float, SetRestored]] = {}
+        context.machine.subscribe(self._handle_resumption, VotingResumed)
+
+    def add_entry(self, entry: SetRestored) -> None:
+        """Keep `entry`, which the ledger must reject only because voting is paused."""
+        digests = (item.digest for item in entry.deposits)
+        set_id = compute_set_id(self._context.manifest.digest, entry.recovery_digest, digests)
+        self._requests[set_id] = (self._context.runtime.get_monotonic_s(), entry)
+
+    def _handle_resumption(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
+        if not verdict.is_accepted:
+            return
+        requests, self._requests = self._requests, {}
+        for received_s, entry in requests.values():
+            if self._context.runtime.get_monotonic_s() - received_s <= MAX_AGE_S:
+                self._context.replica.submit(encode_entry(entry))
