@@ -72,6 +72,8 @@ class VotingPhase:
         for action in rng.choices(actions, weights, k=rng.randint(20, STEP_COUNT)):
             action()
             self._record_opened_sets()
+        if has_truncations and self.ledger.open_sets:
+            self._restore_set_after_change()
         self._close_election()
         for subtotal in self.ledger.subtotals:
             is_current = all(x.code_version >= self._officer_versions[x.voter] for x in subtotal)
@@ -154,6 +156,27 @@ class VotingPhase:
             self._open_cluster(voters)
             self._end_cluster()
             self._end_cluster()
+
+    def _restore_set_after_change(self) -> None:
+        """Drop an open set with its deposits, change a member, and submit its restoration."""
+        number, members = max(self.ledger.open_sets.items())
+        entries = enumerate(self.ledger.entries)
+        self._recover_ledger(next(index for index, x in entries if set(x.ballots) & set(members)))
+        self._resume_voting()
+        voter, change = self._rng.choice(members).voter, self._rng.randrange(3)
+        if change == 0:
+            self._retry_dropped_voters()
+        elif change == 1:
+            deposit = self._create_ballot(voter)._replace(cheated_trustee=0)
+            self._send_entry(Entry("deposit_recorded", 0, (deposit,)))
+            self._send_entry(Entry("deposit_voided", 0, (deposit,), True))
+        else:
+            size = len(self.ledger.entries)
+            self._reissue_code(voter)
+            self._recover_ledger(self._rng.randint(size, len(self.ledger.entries)))
+        self._coverage["restored sets"] += self._send_entry(
+            Entry("set_restored", number, members, True)
+        )
 
     def _restore_set(self) -> None:
         """As a malicious trustee, sign any set of any branch, or forge one from sent deposits."""
@@ -343,8 +366,8 @@ class VotingPhase:
         members = tuple(set(rng.sample(deposits, min(len(deposits), rng.randint(9, 18)))))
         ledger.apply_entry(Entry("set_opened", self._serial, members, False, trustees))
 
-    def _reissue_code(self) -> None:
-        voter = self._rng.randrange(VOTER_COUNT)
+    def _reissue_code(self, voter: int | None = None) -> None:
+        voter = self._rng.randrange(VOTER_COUNT) if voter is None else voter
         if not self.ledger.awaits_officer and self.ledger.apply_entry(Entry("amended", voter)):
             self._officer_versions[voter] = self.ledger.code_versions[voter]
 
@@ -370,9 +393,10 @@ class VotingPhase:
         self._coverage["restores"] += 1
         require_invariant(self.ledger.entries == self._mirror, "mirrored entry lost unreported")
 
-    def _recover_ledger(self) -> None:
+    def _recover_ledger(self, size: int | None = None) -> None:
         """Drop a suffix with the operators' consent, while no mirror is reachable."""
-        size = self._rng.randint(len(self.ledger.entries) // 2, len(self.ledger.entries))
+        if size is None:
+            size = self._rng.randint(len(self.ledger.entries) // 2, len(self.ledger.entries))
         self._replace_log([*self.ledger.entries[:size], Entry("recovered")])
         self._coverage["recoveries"] += 1
         self._recovery_count += 1
