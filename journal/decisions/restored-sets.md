@@ -16,13 +16,37 @@
 The proof needs the members in the opening's leaf, so its verdict now has their digest. The set ID alone omits the voters and keys, and a malicious trustee
 could have stated wrong ones. A digest in the confirmations would leave a trustee without a proof if the servers failed before the first one committed.
 
-A restored set replaces its members' newer deposits, since either ballot can be summed only in it. A member who voted again on a new device was told that the new ballot
-is deposited, and learns from the receipt that the earlier one counted. The alternative counts neither. To make that rare, the entry is accepted while
-voting awaits the officer, before anyone can deposit again.
-
-The entry is unsigned, so any server can restore a set that no trustee confirmed. A [review](../reviews/rounds-sets-and-key-part.md) therefore added one obstacle: a newer deposit with `t` exclusive checks.
-
 A trustee who had not seen the set must verify its public parts to confirm it. Servers accepted those from other trustees, but did not pass them on. Now they do.
+
+## A restoration obeys the rules of a deposit
+
+**Problem.** The first version was unsigned, replaced its members' newer deposits, and was accepted while voting awaited the officer. Each choice saved a set in some case, and
+a [review](../reviews/rounds-sets-and-key-part.md) turned them into two wrong results: 12 to 0 instead of 0 to 12, and a revoked code that counted. The cause was one entry that could do what `deposits_recorded` may not.
+
+Now a trustee signs it, it waits for the resumption, and each member must have that very deposit pending, or none. A deleted deposit is an obstacle too: its device had the proof, and
+trustees could otherwise report it as unusable and then restore the older one.
+
+| Option | Result |
+| --- | --- |
+| Replace a newer deposit unless `t` trustees have checked it as exclusive | Built first, in `1d6739d5`. It left every deposit open to replacement while the trustees were stopped. Deleted. |
+| Only a signature | One malicious trustee replaces the deposits, and an honest one still counts a choice that its member has changed. |
+| Require the `t` confirmations of the dropped set | The count still contradicts a newer proof, and a set that fewer trustees remember cannot return. |
+| **Never replace, wait for the officer, and sign** | Chosen. The signature leaves the moment to the trustees, and removes the exception from their endpoint. |
+
+The cost is availability. If 8 of a dropped set's 12 members deposit again before any trustee runs, a small election counts nobody; it used to count the 12 earlier ballots.
+Those members have no new receipt, and are told to vote again. If none does, all 12 are counted, as before.
+
+Members who wait for the resumption could lose the set for everyone, so a running trustee must come first:
+
+| Option | Result |
+| --- | --- |
+| The trustee submits when it sees the resumption | It polls every 0.2 s, and then needs a request. A waiting device needs about as long. Not built. |
+| Gateways wait some seconds after a resumption | It delays every member after every recovery. |
+| The ledger queues the entry, and the resumption opens the set | Exact, but it adds ledger state, and a second way to open a set that gateways, copiers, trustees and auditors must follow. |
+| **A server that refused the entry only for the pause submits it at the resumption** | Chosen. It is 35 lines outside the ledger, on which no safety rule depends. Without it, the trustee's next retry comes up to 4 s later. |
+
+Two limits remain. A restored set that had spent the reserve spends it again, which one malicious trustee can cause for a set that nobody confirmed. Requiring a reserve
+would refuse the original case. And a second recovery can drop the newer deposit, after which no ledger knows of it.
 
 ## The model
 

@@ -7,8 +7,8 @@ It found no fork, double count or leaked ballot, and no lost receipt short of a 
 
 | | Finding | State | Test |
 | --- | --- | --- | --- |
-| 1 | `set_restored` is unsigned, so one server can restore a set that no trustee confirmed, at a time of its choice. Nine members' later ballots were replaced, and three other members' deposits lost their reserve: the result was 12 to 0 instead of 0 to 12. | Fixed once `t` trustees have checked a later deposit. Open before that. | `tests/simulation/test_dropped_sets.py` |
-| 2 | A restoration does not wait for the officer. If a second recovery drops the revocation or postal mark of a dropped set's member, the restored set keeps the officer from restoring it. The revoked code then counts, or the mark's whole batch is rejected. The officer's command reports the loss. | Open | `tests/ledger/test_set_restoration.py` |
+| 1 | `set_restored` is unsigned, so one server can restore a set that no trustee confirmed, at a time of its choice. Nine members' later ballots were replaced, and three other members' deposits lost their reserve: the result was 12 to 0 instead of 0 to 12. | Fixed: a restoration [never replaces a deposit](../decisions/restored-sets.md#a-restoration-obeys-the-rules-of-a-deposit), and a trustee signs it. | `tests/simulation/test_dropped_sets.py` |
+| 2 | A restoration does not wait for the officer. If a second recovery drops the revocation or postal mark of a dropped set's member, the restored set keeps the officer from restoring it. The revoked code then counts, or the mark's whole batch is rejected. The officer's command reports the loss. | Fixed: it waits. | `tests/ledger/test_set_restoration.py` |
 | 3 | All machines were suspended for 100 s within the last seconds of the grace. Their readings were then stale for 1 to 5 s, in which the grace ended. The certified upper bound was 95 s before the last admission. | Fixed | `tests/node/test_clock_bounds.py` |
 | 4 | Since `67befe51`, the leader dropped the unattested openings that load the slow disks' tests, and seven of them failed. | The load is attested, and asserts that it is admissible. No limit changed. | `tests/node/test_ticks.py` |
 
@@ -16,13 +16,13 @@ Finding 4 shows that the grace pauses if the quorum needs slow disks and no entr
 
 ### Options for finding 1
 
+The review's own choices for findings 1 and 2 follow. Both were [replaced](../decisions/restored-sets.md#a-restoration-obeys-the-rules-of-a-deposit) afterwards.
+
 | Option | Result |
 | --- | --- |
 | **A later deposit with `t` exclusive checks is an obstacle** | An honest trustee that confirmed the set gives no such check. At least `s - t + 1` honest ones confirmed any released set, so it still returns. The cost: a set that only `s - t` trustees remember may not. |
 | The same for a deposit that the recovery kept | It would also protect the reserve. But whenever one trustee alone remembers the set, its restoration would race with the others' checks. |
 | A trustee signs the entry | One malicious trustee could still do it. It would close the open case against servers alone. Not built. |
-
-The safety model lacks the new obstacle. It therefore explores more restorations than the ledger accepts, but not their refusal.
 
 ### Options for finding 2
 
