@@ -50,12 +50,14 @@ would refuse the original case. And a second recovery can drop the newer deposit
 
 ## The model
 
-The design's safety model is now `tests/standing_model`, with the restoration and seven mutants of it. It passes 20,000 seeds, and all 42 mutants fail.
+The design's safety model is now `tests/standing_model`, with the restoration and nine mutants of it. It passes 20,000 seeds, and all 44 mutants fail. Any restoration may have a malicious signer.
 `restore_exposed_set` first survived, until members of a dropped set voted again on new devices. That made `exclusive_device_deals` rarer, so the default is 20,000 seeds.
+Under the stricter rule, it and two new mutants survived, until a run could end by dropping a set with its deposits, changing one member, and restoring it.
+The `trustees` scenario covers little of this: 1 of 60 seeds restored a set, and no other dropped one that an honest trustee had confirmed.
 The model omits unusable deposits, and so the partial abandonment below. Its forks did not change, since the trustees' rules did not.
 
 It shows one cost. If two recoveries drop overlapping sets, trustees who confirmed only the second refuse the restored first, which then waits for an abandonment:
-16 cases in 20,000 seeds, among 1,857 restorations. Restoring only across one recovery would avoid most of that, but lose every set when operators repeat a recovery.
+14 cases in 20,000 seeds, among 1,973 restorations. Restoring only across one recovery would avoid most of that, but lose every set when operators repeat a recovery.
 
 ## The other ways in which deposits stayed uncounted
 
