@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.protocol.frames import (
     Deal,
+    Deposit,
     Roster,
     Waiting,
     WaitReason,
@@ -50,6 +51,20 @@ def test_voters_whose_gateway_spoils_their_deals_are_counted(election, monkeypat
     election.schedule_close(5)
     devices = add_voters(election, 3, region=GATEWAY) + add_voters(election, 17, region=1)
     assert_counted(election, devices)
+
+
+def test_voter_whose_gateway_withholds_its_deposit_in_a_short_grace_is_counted(
+    election, monkeypatch
+):
+    deliver_to_server = DeviceSocket.deliver_to_server
+
+    def drop_deposit(socket, data):
+        if socket.host.index != GATEWAY or not isinstance(decode_device_frame(data), Deposit):
+            deliver_to_server(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "deliver_to_server", drop_deposit)
+    election.schedule_close(2)
+    assert_counted(election, withhold_tickets(election, 1))
 
 
 @pytest.mark.parametrize(

@@ -24,10 +24,19 @@ MAX_FRAME_SLACK_S = 12.0
 SLOW_ROUND_TRIP_S = 0.25
 # Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 PROGRESS_TIMEOUT_S = 45.0
+# An honest gateway proves a deposit within 3 s, or 4 s while a region fails.
+MIN_PROGRESS_TIMEOUT_S = 10.0
 # Under overload, each change costs a handshake.
 QUEUED_PROGRESS_TIMEOUT_S = 200.0
 # Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 MAX_IDLE_RECONNECT_DELAY_S = 2.0
+
+
+def compute_progress_timeout_s(grace_s: float, has_deposit_proof: bool) -> float:
+    """Return a timeout with which a stalling gateway uses up only a third of a short grace."""
+    if has_deposit_proof:
+        return PROGRESS_TIMEOUT_S
+    return min(PROGRESS_TIMEOUT_S, max(MIN_PROGRESS_TIMEOUT_S, grace_s / 3))
 
 
 class Gateway(NamedTuple):
@@ -48,6 +57,7 @@ class GatewayLink:
     def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
         self.gateway: Gateway | None = None
         self.backoff = Backoff(rng)
+        self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self._preferred_servers: list[ServerInfo] = []
         self._was_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
@@ -78,7 +88,7 @@ class GatewayLink:
             if reason is WaitReason.LOBBY:
                 self.backoff.reset()  # The gateway has admitted the cast.
             self._was_queued |= reason is WaitReason.QUEUED
-            timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else PROGRESS_TIMEOUT_S
+            timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else self.progress_timeout_s
             self._progress_deadline_s = self._progress_s + timeout_s
             # On a slow link, even an immediate answer takes longer than the slack.
             self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S

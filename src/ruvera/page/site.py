@@ -119,6 +119,7 @@ def pin_manifest(
         "questions": list(map(_describe_question, manifest.questions)),
         "opensAtS": manifest.opens_at_s,
         "closesAtS": manifest.closes_at_s,
+        "graceS": manifest.grace_s,
         "helpContact": manifest.help_contact,
         "officerKey": manifest.officer_key,
         "electionKey": election_key and election_key.encode(),

@@ -16,10 +16,18 @@ const MAX_FRAME_SLACK_MS = 12_000;
 const SLOW_ROUND_TRIP_MS = 250;
 // Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 const PROGRESS_TIMEOUT_MS = 45_000;
+// An honest gateway proves a deposit within 3 s, or 4 s while a region fails.
+const MIN_PROGRESS_TIMEOUT_MS = 10_000;
 // Under overload, each change costs a handshake.
 const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
 // Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 const MAX_IDLE_RECONNECT_DELAY_MS = 2000;
+
+/** Returns a timeout with which a stalling gateway uses up only a third of a short grace. */
+export function computeProgressTimeoutMs(graceS: number, hasDepositProof: boolean): number {
+  if (hasDepositProof) return PROGRESS_TIMEOUT_MS;
+  return Math.min(PROGRESS_TIMEOUT_MS, Math.max(MIN_PROGRESS_TIMEOUT_MS, (1000 * graceS) / 3));
+}
 
 /**
  * When a frame is overdue, the link connects to the next server, and changes to it only if the
@@ -29,6 +37,7 @@ export class GatewayLink {
   readonly backoff = new Backoff();
   connection: Connection | null = null;
   isClosed = false;
+  progressTimeoutMs = PROGRESS_TIMEOUT_MS;
   #nextConnection: Connection | null = null;
   #connecting: AbortController | null = null;
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
@@ -137,7 +146,7 @@ export class GatewayLink {
   }
 
   #getTimeUntilStallMs(): number {
-    const timeoutMs = this.#wasQueued ? QUEUED_PROGRESS_TIMEOUT_MS : PROGRESS_TIMEOUT_MS;
+    const timeoutMs = this.#wasQueued ? QUEUED_PROGRESS_TIMEOUT_MS : this.progressTimeoutMs;
     return Math.max(0, this.#progressMs + timeoutMs - performance.now());
   }
 

@@ -18,6 +18,7 @@ export const Manifest = z.object({
   questions: z.tuple([Question], Question),
   opensAtS: z.number(),
   closesAtS: z.number(),
+  graceS: z.number(),
   helpContact: z.string(),
   officerKey: z.nullable(Base64Bytes),
   /** Verified by the page's builder. If it is null, each device verifies its gateway's proof. */

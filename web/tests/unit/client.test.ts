@@ -2,7 +2,7 @@ import "fake-indexeddb/auto";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
-import { GatewayLink } from "../../src/client/gateway-link.ts";
+import { computeProgressTimeoutMs, GatewayLink } from "../../src/client/gateway-link.ts";
 import { listRowKeys, readRow, updateRow } from "../../src/client/row-log.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
@@ -69,21 +69,28 @@ describe("GatewayLink", () => {
   }
 
   test.each([
-    [false, 45],
-    [true, 200],
-  ])("leaves a gateway that only sends heartbeats (queued: %s)", async (isQueued, timeoutS) => {
-    const { link } = await createLink();
-    const { connection } = link;
-    let elapsedS = 0;
-    for (; link.connection === connection && elapsedS < 285; elapsedS++) {
-      link.expectFrame(1250, isQueued);
-      await vi.advanceTimersByTimeAsync(1000);
-      connection?.frames.push(new Uint8Array(1));
-      await link.receive();
-    }
-    expect(elapsedS).toBe(timeoutS);
-    link.close();
-  });
+    [false, 260, false, 45],
+    [true, 260, false, 200],
+    [false, 60, false, 20],
+    [false, 5, false, 10],
+    [false, 60, true, 45],
+  ])(
+    "leaves a gateway that only sends heartbeats (queued: %s, grace: %i s, proof: %s)",
+    async (isQueued, graceS, hasDepositProof, timeoutS) => {
+      const { link } = await createLink();
+      link.progressTimeoutMs = computeProgressTimeoutMs(graceS, hasDepositProof);
+      const { connection } = link;
+      let elapsedS = 0;
+      for (; link.connection === connection && elapsedS < 285; elapsedS++) {
+        link.expectFrame(1250, isQueued);
+        await vi.advanceTimersByTimeAsync(1000);
+        connection?.frames.push(new Uint8Array(1));
+        await link.receive();
+      }
+      expect(elapsedS).toBe(timeoutS);
+      link.close();
+    },
+  );
 
   test.each([0, 1, 2, 3, 4, 5])(
     "leaves the failed region after %i abandoned failovers",
