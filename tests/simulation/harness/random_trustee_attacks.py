@@ -14,6 +14,7 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.serialization import Record
 from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.ledger_monitor import has_evidence
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.operators import Operators
@@ -103,6 +104,14 @@ def run_election(election: TrusteeAttackElection) -> None:
         _recover_ledger(election, operators, backup_s)
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(12, 30))
     world.run_for(5)
+    if election.has_trustee_key and _is_evidence_destroyed(election):
+        # A documented limit: the trustees decrypt no total that they cannot verify.
+        election.fault_names.append("destroy_evidence")
+        world.run_for(2 * GRACE_S)
+        if _is_evidence_destroyed(election):
+            if election.get_state().counts:
+                raise ViolationError("P5", "the trustees decrypted a subtotal without evidence")
+            return
     finish_election(election, PROGRESS_TIMEOUT_S)
     _check_confirmed_sets(election, confirmed_ids)
     check_postal_voters(election)
@@ -159,6 +168,15 @@ def _recover_ledger(election: TrusteeAttackElection, operators: Operators, backu
     for trustee in trustees:
         if trustee.host.runtime is None:
             trustee.start()
+
+
+def _is_evidence_destroyed(election: TrusteeAttackElection) -> bool:
+    """Return whether a recovery has kept a subtotal whose evidence no honest disk has."""
+    hosts = [*election.list_honest_hosts(), *(trustee.host for trustee in election.trustees)]
+    return bool(election.ledger.recoveries) and not all(
+        any(has_evidence(host.disk, entry.subtotal.cluster_id) for host in hosts)
+        for entry in election.ledger.subtotals
+    )
 
 
 def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) -> None:
