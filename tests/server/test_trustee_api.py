@@ -7,6 +7,8 @@ from ruvera.election.deposit_entries import SetConfirmed, sign_trustee_entry
 from ruvera.election.entries import GraceEnded, encode_entry
 from ruvera.serialization import encode
 from ruvera.server import public_port
+from ruvera.server.reader_connection import MAX_REQUEST_BYTES
+from ruvera.trustee.http_network import open_http_network
 from tests.server.support import Deployment, Response, wait_for_disconnect
 
 PATHS = (messages.SHARES_PATH, messages.ENTRIES_PATH, messages.PUBLIC_DEPOSITS_PATH)
@@ -83,3 +85,11 @@ async def test_readers_cannot_evict_a_trustees_connection(deployment):
     await get_health(trustee, header)
     for _, writer in (trustee, *readers):
         writer.transport.abort()
+
+
+async def test_trustees_client_sends_a_body_above_the_request_limit(deployment):
+    server = deployment.manifest.servers[0]
+    tokens = {server.name: create_token(deployment)}
+    async with open_http_network(deployment.manifest, tokens) as network:
+        reply = await network.submit_entry(server, bytes(4 * MAX_REQUEST_BYTES))
+    assert reply == messages.SubmissionReply("not_own_entry")

@@ -102,7 +102,8 @@ class HttpNetwork:
                 build_url(server, path),
                 data=None if body is None else BytesIO(body),
                 headers=self._headers.get(server.name),
-                expect100=path == messages.UPLOAD_PATH,
+                # A server aborts the connection if a large body arrives before it is admitted.
+                expect100=body is not None,
                 ssl=get_pinned_context(server.certificate),
                 allow_redirects=False,
                 timeout=aiohttp.ClientTimeout(total=timeout_s),
