@@ -15,6 +15,7 @@ from ruvera.election.entries import (
     Rejection,
     VotingTicked,
 )
+from tests.support.deposit_ledgers import open_deposit_ledger
 from tests.support.elections import create_test_election
 from tests.support.ledgers import (
     LedgerBuilder,
@@ -265,3 +266,18 @@ def test_recovery_does_not_lower_the_quorum_of_the_close(server_count, quorum):
     assert not ledger.append_recovery(range(quorum - 1)).is_accepted
     assert ledger.append_recovery(range(quorum)).is_accepted
     check_quorum(ledger, ElectionClosed(root=ledger.state.compute_closing_root()), quorum)
+
+
+def test_grace_ballot_count_includes_the_sets_that_open_in_the_grace():
+    ledger = open_deposit_ledger()
+    ledger.record_deposits(range(22))
+    ledger.check_deposits()
+    early_set = ledger.open_set()
+    ledger.start_grace()
+    ledger.record_deposits(range(22, 25))
+    ledger.check_deposits()
+    assert ledger.commit_set(early_set).is_accepted
+    assert ledger.state.grace_ballot_count == 0
+    ledger.end_grace()
+    assert ledger.commit_set(ledger.open_set()).is_accepted
+    assert (ledger.state.ballot_count, ledger.state.grace_ballot_count) == (25, 15)

@@ -154,7 +154,7 @@ async def test_election_from_cast_to_verified_record(deployment, tmp_path, monke
     assert (
         result["grace_ended_at_s"] == status["grace_ended_at_s"] > deployment.manifest.closes_at_s
     )
-    assert (result["grace_ballot_count"], status["period"]) == (0, "closed")
+    assert (result["grace_ballot_count"], status["period"]) == (24 - PEER_COUNT, "closed")
     assert (status["good_key_share_count"], status["electorate_size"]) == (3, 30)
     (tmp_path / "record.zip").write_bytes((await deployment.send_request("/v1/record")).body)
     report = await asyncio.to_thread(verify_record, tmp_path / "record.zip")

@@ -52,7 +52,8 @@ def test_extension_in_the_grace_reopens_voting():
         election.world.run_for(60)
         devices = election.add_devices(25)
         wait_for_receipts_or_deposits(election, devices)
+        deposit_count = len(election.get_state().deposits.pending)
         election.wait_until(lambda: election.get_state().counts, 300, "result")
         state = election.get_state()
-        assert (state.ballot_count, state.grace_ballot_count) == (RESERVE_SIZE + 25, 0)
+        assert (state.ballot_count, state.grace_ballot_count) == (RESERVE_SIZE + 25, deposit_count)
         assert state.grace_ended_at_s >= closes_at_s + 30

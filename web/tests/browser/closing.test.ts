@@ -99,7 +99,7 @@ test("an added member votes in the grace, and finds the receipt after the server
     "Codes reissued1",
     "Members added1",
     expect.stringContaining("End of the grace period"),
-    "Ballots in groups formed after the closing time21",
+    "Ballots in groups formed after the closing time33",
   ]);
   await statusPage.getByText("This is not a count of late ballots").waitFor();
   expect(await verifyDownload()).toContain('"Yes" has 1 of 33 votes');

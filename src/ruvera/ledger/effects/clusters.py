@@ -52,7 +52,11 @@ def reassign_cluster(state: ElectionState, entry: ClusterReassigned) -> None:
 def count_subtotal(state: ElectionState, entry: SubtotalCommitted) -> None:
     subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
     ballot_count = len(subtotal.voter_indexes)
-    if cluster_id in state.deposits.open_sets:
+    open_set = state.deposits.open_sets.get(cluster_id)
+    opened_index = (open_set or state.open_clusters[cluster_id]).opened_index or 0
+    if state.grace_started_index is not None and opened_index > state.grace_started_index:
+        state.grace_ballot_count += ballot_count
+    if open_set:
         state.deposits.commit_set(cluster_id, state.size)
         number = state.voters.reserve_voters(cluster_id, subtotal.voter_indexes)
         state.voters.end_cluster(number, (), state.size)
@@ -97,9 +101,6 @@ def end_cluster(
 
 def _commit_cluster(state: ElectionState, cluster_id: bytes, voters: tuple[int, ...]) -> None:
     cluster = state.open_clusters[cluster_id]
-    grace_index = state.grace_started_index
-    if grace_index is not None and (cluster.opened_index or 0) > grace_index:
-        state.grace_ballot_count += len(voters)
     absent_voters: Collection[int] = ()
     if len(cluster.reserved_voters) > len(voters):
         absent_voters = find_absent_voters(cluster.reserved_voters, voters)
