@@ -83,6 +83,7 @@ class Election:
         for server, identity in zip(self.servers, secrets.identities, strict=True):
             save_identity(identity, server.key_directory)
             server.settings["has_every_attack"] = server.index == scenario.attacker_index
+            server.settings |= scenario.server_settings
         self.trustees = [
             Trustee(directory / item.name, self.history) for item in self.manifest.trustees
         ]

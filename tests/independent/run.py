@@ -12,7 +12,7 @@ import click
 from msgspec import msgpack
 
 from ruvera.server.admission import raise_descriptor_limit
-from tests.independent import rollback_scenarios  # noqa: F401 (it registers them)
+from tests.independent import rollback_scenarios, storage_scenarios  # noqa: F401 (they register)
 from tests.independent.checks import list_uncounted_voters, list_violations
 from tests.independent.election import Election
 from tests.independent.public_record import PublicRecord

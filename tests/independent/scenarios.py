@@ -8,7 +8,7 @@ from base64 import b64encode
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
@@ -52,6 +52,7 @@ class Scenario:
     attacker_index: int | None = None
     questions: tuple = ()
     has_mirror: bool = False
+    server_settings: dict = field(default_factory=dict)
 
 
 SCENARIOS = {}

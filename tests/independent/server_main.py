@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
+from ruvera.consensus import log
 from ruvera.errors import VerificationError
 from ruvera.node.node import TallyNode
 from ruvera.runtime import call_periodically
@@ -78,12 +79,17 @@ def bind_port(host, port):
 def main():
     *directories, host, initial_settings = sys.argv[1:]
     settings.update(json.loads(initial_settings))
+    options = process.ServerOptions(
+        *map(Path, directories), host, worker_count=settings.get("worker_count")
+    )
+    snapshot_interval = settings.get("snapshot_interval", log.SNAPSHOT_INTERVAL_ENTRIES)
     get_true_time_s = time.time
     with (
         patch("time.time", lambda: get_true_time_s() + settings["clock_offset_s"]),
         patch.multiple(process, TallyNode=create_node, create_listening_socket=bind_port),
+        patch.object(log, "SNAPSHOT_INTERVAL_ENTRIES", snapshot_interval),
     ):
-        process.run_server(process.ServerOptions(*map(Path, directories), host), FaultyTransport)
+        process.run_server(options, FaultyTransport)
 
 
 if __name__ == "__main__":

@@ -132,7 +132,10 @@ def generate_corruptions(history):
     yield "voting_ticks", "0 signers", late_tick
     yield "voting_ticks", "no server ran", late_tick
     false_outage = {"outages": [{"started_at_s": 0, "ended_at_s": 30, "is_uncertain": False}]}
-    yield "voting_ticks", "the certificate lists", replace(history, certificate=false_outage)
+    certificate = history.certificate | false_outage
+    yield "voting_ticks", "the certificate lists", replace(history, certificate=certificate)
+    false_count = history.certificate | {"grace_ballot_count": len(history.casts) + 1}
+    yield "grace_ballot_count", "expected", replace(history, certificate=false_count)
     rows = [row for row in record.rows if b"voting_ticked" not in row[0]]
     yield "voting_ticks", "was cast and saved", replace(history, ledgers={0: rows})
     unsigned_tick = replace_entry("grace_ticked", lambda *fields: (*fields[:3], [9] * 9, fields[4]))

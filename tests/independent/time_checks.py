@@ -110,4 +110,22 @@ def check_grace_ticks(history, record):
             yield f"a server had grace left after {entry.fields[1]} ms"
 
 
-TIME_CHECKS = (check_voting_ticks, check_grace_ticks)
+def check_grace_ballot_count(history, record):
+    """The certificate counts each ballot whose cluster or deposit entered in the grace."""
+    if not (history.certificate and (starts := record.list_accepted("grace_started"))):
+        return
+    start_index = starts[-1].index
+    voters = set()
+    for entry in record.list_accepted("cluster_opened"):
+        if entry.index > start_index:
+            voters |= set(entry.fields[2]) - set(entry.unreserved_voters)
+    for entry in record.list_accepted("deposits_recorded"):
+        if entry.index > start_index:
+            voters |= {deposit[0] for deposit in entry.fields[0]} - entry.skipped_voters
+    ballots = [ballot for ballot in record.ballots if ballot.ledger_index > start_index]
+    min_count = sum(ballot.voter_index in voters for ballot in ballots)
+    if not min_count <= (count := history.certificate["grace_ballot_count"]) <= len(ballots):
+        yield f"grace_ballot_count is {count}, expected {min_count} to {len(ballots)}"
+
+
+TIME_CHECKS = (check_voting_ticks, check_grace_ticks, check_grace_ballot_count)

@@ -24,12 +24,14 @@ REVOTE_DELAY_S = 3
 class Voter:
     """`reading_s` is the time from `open` to `cast`, and 0 for a cold connection.
 
-    The device vanishes instead of sending its first frame with `vanish_tag`.
+    The device vanishes instead of sending its first frame with `vanish_tag`, or `stay_s` after
+    the cast.
     """
 
     credential: Credential
     reading_s: float = 0.0
     vanish_tag: str | None = None
+    stay_s: float | None = None
     clock_offset_s: float = 0.0
     is_entitled: bool = True
 
@@ -133,8 +135,9 @@ async def _cast_ballot(election, voter, store, began_s):
             await asyncio.sleep(voter.reading_s)
         cast.cast_s = time.time()
         election.history.casts.append(cast)
-        result = await client.cast(cast.choice)
-    except DeviceVanishedError:
+        async with asyncio.timeout(voter.stay_s):
+            result = await client.cast(cast.choice)
+    except (DeviceVanishedError, TimeoutError):
         cast.reason = "vanished"
         return None
     finally:
