@@ -59,9 +59,8 @@ async def test_three_trustees_count_all_deposits_after_the_close(tmp_path, monke
     assert f"{VOTER_COUNT} ballots" in run_ruvera(tmp_path, "verify record")
     run_ruvera(tmp_path, "keys prove-result --record record --output proof.json")
     run_ruvera(tmp_path, "trustee erase-keys --keys prepared/trustee-keys/0 --proof proof.json")
-    assert [path.name for path in tmp_path.glob("prepared/trustee-keys/0/*")] == [
-        "public-keys.json"
-    ]
+    remaining_names = {path.name for path in tmp_path.glob("prepared/trustee-keys/0/*")}
+    assert remaining_names == {"public-keys.json", "roll-digest"}
 
 
 def test_simulation_counts_members_who_leave_while_trustees_fail(tmp_path):

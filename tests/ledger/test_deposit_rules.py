@@ -1,5 +1,6 @@
 """The signatures, quorums and boundaries of the entries of deposits and sets."""
 
+import gc
 import sys
 
 import pytest
@@ -280,6 +281,7 @@ def count_executed_lines(pending_count):
         return trace_line
 
     previous_tracer = sys.gettrace()
+    gc.disable()  # Collections run callbacks and other tests' finalizers, which would be traced.
     sys.settrace(trace_line)
     try:
         ledger.record_deposits(range(30, 40), is_exclusive=False)
@@ -293,6 +295,7 @@ def count_executed_lines(pending_count):
         assert ledger.append_entry(ledger.create_abandonment(True)).is_accepted
     finally:
         sys.settrace(previous_tracer)
+        gc.enable()
     return line_count
 
 
