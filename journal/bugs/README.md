@@ -299,7 +299,11 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
 | K298 | fixed before any release: the lobby ignored tickets that were repeated after a coordinator's crash | test_coordinator_timeouts.py::test_roster_of_a_failed_coordinator_is_formed_again_before_the_tickets_refresh | [standing-lobby](../decisions/standing-lobby.md) |
 | K299 | fixed: on slow disks, a complaint about a committed entry made followers suspect an honest leader. Open (xfail): a false complaint still does | tests/consensus/test_censorship.py::test_complaint_makes_nobody_suspect_a_leader_with_slow_disks | [k299-complaints-on-slow-disks](k299-complaints-on-slow-disks.md) |
-| K300 | open (xfail): when disks become slow on an idle ledger, the leader steps down needlessly | tests/node/test_ticks.py::test_disks_that_become_slow_on_an_idle_ledger_do_not_pause_the_grace | [slow-disks-on-an-idle-ledger](slow-disks-on-an-idle-ledger.md) |
-| K301 | open (xfail): a set's restoration does not wait for the officer, so a second recovery can lose a member's amendment | tests/ledger/test_set_restoration.py::test_amendment_of_a_dropped_member_survives_a_second_recovery | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
+| K300 | fixed: an idle leader stepped down on a batch from before its disk became slow | tests/node/test_ticks.py | [slow-disks-on-an-idle-ledger](slow-disks-on-an-idle-ledger.md) |
+| K301 | fixed before any release: a restored set blocked a dropped revocation or postal mark | tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K302 | open (xfail): a device repeats its fallback deposit although a recovery has dropped the reserve | test_dropped_sets.py::test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
-| K303 | open (xfail): any server can restore an unconfirmed set, which replaces later deposits | test_dropped_sets.py::test_server_cannot_replace_later_deposits_by_an_unconfirmed_set | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
+| K303 | fixed before any release: any server could restore a set, which replaced newer deposits | tests/ledger/test_set_restoration.py; tests/simulation/test_dropped_sets.py | [restored-sets](../decisions/restored-sets.md) |
+| K304 | fixed before any release: a suspension of all machines made the certified latest end of the grace too early | tests/node/test_clock_bounds.py | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
+| K305 | fixed before any release: deposits kept an overload alive, and queued members who left were not counted | test_deposit_backlog.py | [deposit-feedback](../decisions/deposit-feedback.md) |
+| K306 | fixed before any release: trustees could not send a request above 16 KiB, so a close hung | tests/server/test_trustee_api.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
+| K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
