@@ -142,6 +142,7 @@ Models wrote every review here; none is an expert audit.
 ## Measurements
 
 - [Baseline](measurements/baseline.md)
+- [The first steps on capacity, together](measurements/capacity-first-steps.md)
 - [Eight servers: 0.4.0 against 0.3.0 and the baseline](measurements/comparison-0.4.md)
 - [Eight servers: 0.3.0 against 0.2.0 and the baseline](measurements/eight-server-comparison.md)
 - [Fault scenarios on real processes](measurements/fault-scenarios.md)
@@ -164,6 +165,7 @@ Models wrote every review here; none is an expert audit.
 - [The changed tests of 0.6.0](reviews/changed-tests-0.6.md)
 - [An election from the guides: postal votes, cancelling and the trustees' key part](reviews/election-from-the-guides.md)
 - [Eleventh review of release 0.4.0](reviews/eleventh-review.md)
+- [Faults on the new storage, gateway, rounds and workers](reviews/faults-on-the-new-storage.md)
 - [The independent check after the last fixes](reviews/final-independent-check.md)
 - [The independent check of the two-phase ledger](reviews/independent-check-0.4.md)
 - [Independent check of the promises](reviews/independent-check.md)
