@@ -79,7 +79,7 @@ voters on honest gateways. It stays open, in `tests/simulation/test_fallback_req
 | Holders or the ledger refuse such a fallback | The member is no longer told "deposited", but still is not counted without a second deposit. |
 | The ledger treats it as exclusive | The device may have dealt in a cluster that the servers hide, so a set could differ from that sum by one ballot. |
 | A device that has not dealt always deposits exclusively | Everyone who waits 2 s would leave the lobby, and depend on the trustees. |
-| The request proves that the reserve is full | This removes the cause. It adds a checkpoint's verification to the last second of the stay, unless the Welcome carries it. Not built. |
+| The request proves that the reserve is full | It adds a checkpoint's verification to the last second of the stay, and [a roster bypasses it](fallbacks-without-a-reserve.md). Not built. |
 
 ## The proof while the leader's region fails
 

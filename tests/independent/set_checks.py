@@ -21,8 +21,8 @@ def map_recorded_deposits(record):
 def compute_deposit_digest(record, public_part):
     (header, _), is_exclusive, *fields, _ = public_part
     join_id = hash_fields("join", record.manifest_digest, *header[:-1])
-    fields = (join_id, header[-1], int(is_exclusive), *fields)
-    return hash_fields("deposit", record.manifest_digest, *fields)
+    digest = hash_fields("deposit", record.manifest_digest, join_id, header[-1], *fields)
+    return digest if is_exclusive else hash_fields("fallback-deposit", digest)
 
 
 def is_signed_by_trustee(record, entry):

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind
+from ruvera.election.deposit_entries import compute_fallback_digest
 from ruvera.election.deposit_proof import verify_deposit_proof
 from ruvera.election.entries import Rejection
 from ruvera.election.record_lines import build_ledger_line, restore_ledger_entry
@@ -76,6 +77,27 @@ def test_repeated_deposit_does_not_prevent_the_restoration(dropped, ledger):
     ledger.append_entry(ledger.attest_deposits([dropped.state.deposits.get_deposit(9).summary]))
     assert ledger.state.has_deposit(9)
     assert ledger.append_entry(create_restoration(dropped)).is_accepted
+
+
+@pytest.mark.parametrize("is_upgrade_dropped", [False, True])
+def test_restored_fallback_replaces_its_upgrade_but_not_the_reverse(is_upgrade_dropped):
+    dropped = open_deposit_ledger()
+    kept_log = list(dropped.log)
+    (upgrade,) = dropped.create_summaries([10], True)
+    fallback = replace(upgrade, is_exclusive=False, digest=compute_fallback_digest(upgrade.digest))
+    member, pending = (upgrade, fallback) if is_upgrade_dropped else (fallback, upgrade)
+    dropped.append_entry(dropped.attest_deposits([member]))
+    dropped.record_deposits(range(10))
+    dropped.check_deposits()
+    assert dropped.open_set(has_statements=True)
+    ledger = DepositLedgerBuilder(dropped.election, kept_log)
+    assert ledger.append_recovery(range(ledger.manifest.quorum)).is_accepted
+    ledger.resume_voting()
+    ledger.append_entry(ledger.attest_deposits([pending]))
+    assert ledger.append_entry(create_restoration(dropped)).is_accepted != is_upgrade_dropped
+    deposit = ledger.state.deposits.get_deposit(10)
+    assert deposit.summary == fallback
+    assert (deposit.ledger_index is not None) == is_upgrade_dropped
 
 
 def test_limit_restored_set_can_spend_the_reserve_of_later_deposits(dropped, ledger):

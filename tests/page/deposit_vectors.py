@@ -39,6 +39,8 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     recorder.add_valid("fallback request", FALLBACK)
     recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
     recorder.add_valid("roster after a fallback", FALLBACK, cluster.roster)
+    recorder.add_valid("upgraded fallback", FALLBACK, EXCLUSIVE)
+    recorder.add_valid("roster after an upgrade", FALLBACK, EXCLUSIVE, cluster.roster)
     recorder.add_valid("heartbeat for a set", frames.Waiting(5000, False, frames.WaitReason.SET))
     proof = prove_deposit(recorder, EXCLUSIVE)
     recorder.add_valid("repeated request", FALLBACK)
@@ -83,6 +85,17 @@ def record_recovery(recorder: Recorder) -> None:
     recorder.add_valid("exclusion by a recovery", cluster.build_exclusion(), choice=0)
 
 
+def record_upgrade(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    proof = prove_deposit(recorder, FALLBACK)
+    recorder.add_valid("upgrade after a restart", EXCLUSIVE)
+    recorder.add_valid("one proof of the fallback after its upgrade", EXCLUSIVE, proof)
+    cluster.collect_deals()
+    recorder.add_valid("upgrade after a deal", EXCLUSIVE)
+    cluster.abort_cluster(cluster.collect_dissolves())
+    recorder.add_valid("upgrade of an earlier join", EXCLUSIVE)
+
+
 def record_seated_deposits(recorder: Recorder) -> None:
     for name in ("own", "another"):
         cluster = recorder.start_cluster()
@@ -115,6 +128,7 @@ def record_exposed_deposit(recorder: Recorder) -> None:
 def generate_deposit_vectors() -> dict:
     recorder = Recorder(create_ledger)
     record_exclusive_deposit(recorder)
+    record_upgrade(recorder)
     record_seated_deposits(recorder)
     record_recovery(recorder)
     record_exposed_deposit(recorder)

@@ -72,7 +72,52 @@ def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, vo
     assert (deposit.public.join, deposit.public.is_exclusive) == (voter.join, False)
     assert get_deposit_kind(voter) is frames.DepositKind.FALLBACK
     voter.cast_ballot(0)
+    assert voter.deliver_frame(FALLBACK) == deposit
+
+
+def test_upgrade_changes_only_the_kind_and_prevents_a_deal(ledger, cluster, voter):
+    first = voter.deliver_frame(FALLBACK).public
+    deposit = voter.deliver_frame(EXCLUSIVE)
+    voter_key, second = ledger.election.roll.get_public_key(0), deposit.public
+    verify_deposit(ledger.manifest, ledger.state.election_key, deposit, voter_key)
+    assert second.is_exclusive
+    assert replace(second, is_exclusive=False, signature=first.signature) == first
+    forged = replace(deposit, public=replace(second, signature=first.signature))
+    with pytest.raises(VerificationError):
+        verify_deposit(ledger.manifest, ledger.state.election_key, forged, voter_key)
+    assert voter.deliver_frame(cluster.roster) is None
+    assert voter.deliver_frame(EXCLUSIVE) == voter.deliver_frame(FALLBACK) == deposit
+
+
+def test_proof_of_an_upgrade_names_no_earlier_ballot(voter):
+    voter.deliver_frame(FALLBACK)
+    device, _ = deposit_and_prove(voter)
+    assert device.deposit_proof.is_sole_ballot
+
+
+def test_device_that_has_dealt_keeps_its_fallback(cluster, voter):
+    deposit = voter.deliver_frame(FALLBACK)
+    cluster.collect_deals()
     assert voter.deliver_frame(EXCLUSIVE) == deposit
+    cluster.abort_cluster()
+    assert voter.deliver_frame(EXCLUSIVE) == deposit
+
+
+def test_fallback_of_an_earlier_join_is_not_upgraded(cluster, voter):
+    deposit = voter.deliver_frame(FALLBACK)
+    cluster.collect_deals()
+    cluster.abort_cluster(cluster.collect_dissolves())
+    assert voter.deliver_frame(EXCLUSIVE) == deposit
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a device deals without a proof of the reserve"
+)
+def test_roster_without_a_reserve_does_not_force_a_fallback_in_a_small_roll():
+    ledger = create_open_ledger(7, SMALL_ROLL_SIZE, fault_limit=1, trustee_count=4)
+    voters = start_voters(ledger, range(10))
+    voters[0].deliver_frame(create_unchecked_roster(voters))
+    assert voters[0].deliver_frame(EXCLUSIVE).public.is_exclusive
 
 
 def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):

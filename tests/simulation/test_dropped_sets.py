@@ -7,8 +7,9 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_entries import SetConfirmed, SetRestored, sign_trustee_entry
 from ruvera.election.entries import SubtotalCommitted, encode_entry
 from ruvera.ledger.deposits import UncountedReason
+from ruvera.node.deposits.messages import StoreSetEvidence
 from ruvera.serialization import encode
-from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.amendments import sign_next_amendment
 from tests.support.ledgers import create_resumption
 
@@ -143,11 +144,24 @@ def test_trustee_that_runs_at_the_resumption_precedes_waiting_members(election, 
     assert wait_for_counts(election, election.trustees[2:]) == (12, 0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a device repeats its fallback deposit although a recovery has dropped the reserve",
-)
+@pytest.mark.parametrize("is_trustee_running", [True, False])
+def test_connected_fallback_depositor_does_not_block_a_restoration(election, is_trustee_running):
+    snapshots = create_snapshots(election)
+    is_recovered = False
+    record_messages(election, StoreSetEvidence, should_drop=lambda _: not is_recovered)
+    add_depositors(election, 12)
+    election.add_devices(1, rtt_ms=70.0, choice=NO)
+    election.wait_until(lambda: len(list_entries(election, SetConfirmed)) == 4, 40, "set")
+    recover_from_snapshots(election, snapshots, should_resume=False)
+    is_recovered = True
+    for trustee in election.trustees[:is_trustee_running]:
+        trustee.start()
+    election.world.run_for(20)
+    resume_voting(election)
+    election.world.run_for(20)
+    assert wait_for_counts(election, election.trustees[is_trustee_running:]) == (12, 1)
+
+
 def test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve(election):
     election.schedule_close(1500)
     snapshots = create_snapshots(election)

@@ -28,6 +28,11 @@ class Ballot(NamedTuple):
     is_exclusive: bool = False
     cheated_trustee: int | None = None
 
+    @property
+    def versions(self) -> tuple["Ballot", ...]:
+        """This deposit, and its upgrade."""
+        return self, self._replace(is_exclusive=True)
+
 
 class Entry(NamedTuple):
     """`has_proof` stands for the entry's attestations, statements, complaint or dissolve proof."""
@@ -205,7 +210,7 @@ class Ledger:
         exposed = set() if mutant == "restore_exposed_set" else self.exposed
         is_current = all(item.code_version == self.code_versions[item.voter] for item in members)
         is_free = busy_voters.isdisjoint(item.voter for item in members)
-        has_other_deposit = any(self.pending.get(item.voter, item) != item for item in members)
+        has_other_deposit = any(self.pending.get(x.voter, x) not in x.versions for x in members)
         has_deleted_deposit = any(item.voter in self.deleted_voters for item in members)
         if (
             mutant == "no_restoration"
@@ -227,7 +232,8 @@ class Ledger:
         for deposit in members:
             require_invariant(deposit.voter not in busy_voters, "overlapping sets")
             last_deposit = self.last_deposits.setdefault(deposit.voter, deposit)
-            require_invariant(last_deposit == deposit, "set has another than the proven deposit")
+            is_proven = last_deposit in deposit.versions
+            require_invariant(is_proven, "set has another than the proven deposit")
             self.pending.pop(deposit.voter, None)
             self.set_members.add(deposit.voter)
         self.has_reserve &= sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE

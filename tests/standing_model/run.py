@@ -24,6 +24,8 @@ LEDGER_MUTANTS = {
     "exposed_device_deals": "an exposed device deals again",
     "exclusive_device_deals": "a device deals after an exclusive deposit",
     "exposed_device_is_exclusive": "an exposed device signs an exclusive deposit",
+    "upgrade_after_deal": "a device that has dealt makes its fallback exclusive",
+    "deal_after_upgrade": "a device deals after it has made its fallback exclusive",
     "deposit_after_count": "a counted voter may deposit",
     "keep_superseded_deposit": "a peer subtotal leaves its voters' deposits pending",
     "deposit_after_void": "a key may deposit again after a complaint",

@@ -45,6 +45,7 @@ class VotingPhase:
         self._devices = list(range(VOTER_COUNT))
         self._dealt_devices: set[int] = set()
         self._exclusive_devices: set[int] = set()
+        self._fallbacks: dict[int, Ballot] = {}  # By device.
         self._officer_versions: Counter = Counter()
         self._mirror: list[Entry] = []
         # The released sums. The two sets of voters cover the time since the last truncation.
@@ -64,7 +65,8 @@ class VotingPhase:
             self._run_trustees: 14, self._open_set: 14, self._replay_entry: 6,
             self._reissue_code: 2, self._replace_devices: 2, self._toggle_trustee: 2,
             self._forge_complaint: 1, self._update_mirror: 3, self._resume_voting: 6,
-            self._retry_dropped_voters: 4 * has_truncations,
+            self._retry_dropped_voters: 4 * has_truncations, self._repeat_fallbacks: 3,
+            self._withhold_upgrades: 0.2 * has_truncations,
             self._restore_set: rng.choice((0, 1, 6)) * has_truncations,
             self._restore_snapshots: 0.5 * has_truncations, self._recover_ledger: has_truncations,
         }  # fmt: skip
@@ -139,7 +141,7 @@ class VotingPhase:
             busy_voters = {*ledger.counted, *ledger.set_members, *ledger.reservations}
             if all(
                 item.voter not in busy_voters | ledger.exposed | ledger.deleted_voters
-                and ledger.pending.get(item.voter, item) == item
+                and ledger.pending.get(item.voter, item) in item.versions
                 and item.code_version == ledger.code_versions[item.voter]
                 for item in members
             ):
@@ -293,8 +295,40 @@ class VotingPhase:
                 is_exclusive=is_exclusive,
                 cheated_trustee=cheated_trustee,
             )
+            if not is_exclusive:
+                self._fallbacks[join.device] = deposit
             if self._send_entry(Entry("deposit_recorded", 0, (deposit,))):
                 self._coverage["deposits of reserved voters"] += voter in self.ledger.reservations
+
+    def _upgrade_fallbacks(self) -> list[Ballot]:
+        """Return the answers of some devices with a fallback to an exclusive request."""
+        deposits = []
+        for device in self._rng.sample(sorted(self._fallbacks), min(len(self._fallbacks), 20)):
+            deposit = self._fallbacks[device]
+            if device not in self._dealt_devices or self._mutant == "upgrade_after_deal":
+                deposit = self._fallbacks.pop(device)._replace(is_exclusive=True)
+                if self._mutant != "deal_after_upgrade":
+                    self._exclusive_devices.add(device)
+            deposits.append(deposit)
+        return deposits
+
+    def _repeat_fallbacks(self, deposits: Iterable[Ballot] = ()) -> None:
+        for deposit in deposits or self._upgrade_fallbacks():
+            is_recorded = self._send_entry(Entry("deposit_recorded", 0, (deposit,)))
+            self._coverage["upgrades"] += is_recorded and deposit.is_exclusive
+
+    def _withhold_upgrades(self) -> None:
+        """Seat the devices of withheld deposits, and submit those after a recovery."""
+        deposits = self._upgrade_fallbacks()
+        self._recover_ledger(len(self.ledger.entries) // 2)
+        self._resume_voting()
+        size = len(self.ledger.entries)
+        others = self._rng.sample(range(VOTER_COUNT), MIN_SET_SIZE)
+        self._open_cluster(sorted({*others, *(item.voter for item in deposits)}))
+        self._end_cluster()
+        self._recover_ledger(size)
+        self._resume_voting()
+        self._repeat_fallbacks(deposits)
 
     def _toggle_trustee(self) -> None:
         self._rng.choice(self._trustees).is_running = self._rng.random() < 0.6

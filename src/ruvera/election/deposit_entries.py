@@ -149,6 +149,11 @@ DepositEntry = DepositsRecorded | SetOpened | DepositsAbandoned | TrusteeSubmiss
 _TrusteeEntryT = TypeVar("_TrusteeEntryT", bound=TrusteeEntry)
 
 
+def compute_fallback_digest(exclusive_digest: bytes) -> bytes:
+    """Return the digest of the fallback whose upgrade has `exclusive_digest`."""
+    return hash_fields("fallback-deposit", exclusive_digest)
+
+
 def compute_deposits_digest(
     manifest_digest: bytes, election_key: bytes, deposits: Sequence[DepositSummary]
 ) -> bytes:

@@ -20,6 +20,7 @@ from ruvera.election.deposit_entries import (
     DepositSummary,
     SetConfirmed,
     SetReleased,
+    compute_fallback_digest,
 )
 from ruvera.election.limits import (
     MAX_RESERVATION_COUNT,
@@ -163,10 +164,12 @@ class DepositState:
     def has_conflicting_deposit(self, item: DepositSummary) -> bool:
         """Return whether the voter of `item` has an uncounted deposit, unless `item` is pending.
 
-        A deleted deposit also conflicts, since its device may have had the proof.
+        The upgrade of `item` has the same ballot, and so is no conflict. A deleted deposit is one,
+        since its device may have had the proof.
         """
         pending_deposit = self.get_pending_deposit(item.voter_index)
-        is_pending = pending_deposit is not None and pending_deposit.digest == item.digest
+        digest = None if pending_deposit is None else pending_deposit.digest
+        is_pending = digest is not None and item.digest in (digest, compute_fallback_digest(digest))
         return not is_pending and self.has_uncounted_deposit(item.voter_index)
 
     def get_pending_deposit(self, voter_index: int) -> RecordedDeposit | None:
@@ -289,6 +292,7 @@ class DepositState:
         for item in summaries:
             if previous := self._deposits.get(item.voter_index):
                 self.pending.remove_deposit(previous.number)
+            if previous and previous.digest == item.digest:
                 members.append(self._add_deposit(item, previous.holders, previous.ledger_index))
             else:
                 members.append(self._add_deposit(item, (), None))

@@ -29,6 +29,7 @@ from ruvera.crypto.group import (
 from ruvera.crypto.hashing import DIGEST_SIZE, hash_fields
 from ruvera.crypto.signing import SigningKey, verify_signature
 from ruvera.crypto.vector_sharing import PreparedPolynomial
+from ruvera.election.deposit_entries import compute_fallback_digest
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
@@ -52,17 +53,17 @@ def compute_deposit_digest(manifest_digest: bytes, public: PublicDeposit) -> byt
 
     It covers the join's signature, since a withdrawn key could otherwise sign an invalid copy.
     """
-    return hash_fields(
+    digest = hash_fields(
         "deposit",
         manifest_digest,
         compute_join_id(manifest_digest, public.join.header),
         public.join.header.signature,
-        int(public.is_exclusive),
         public.commitments,
         public.ephemeral_key,
         public.ephemeral_proof,
         public.share_digests,
     )
+    return digest if public.is_exclusive else compute_fallback_digest(digest)
 
 
 def derive_deposit_share_key(join_id: bytes, trustee_index: int, shared_point: Point) -> bytes:
@@ -110,6 +111,13 @@ def create_deposit(
     )
     signature = signing_key.sign(compute_deposit_digest(manifest.digest, public))
     return Deposit(replace(public, signature=signature), b"".join(encrypted_shares))
+
+
+def upgrade_deposit(manifest: Manifest, fallback: Deposit, signing_key: SigningKey) -> Deposit:
+    """Return `fallback` as an exclusive deposit. `signing_key` is the key of its join."""
+    public = replace(fallback.public, is_exclusive=True)
+    signature = signing_key.sign(compute_deposit_digest(manifest.digest, public))
+    return Deposit(replace(public, signature=signature), fallback.shares)
 
 
 def decode_deposit_commitments(manifest: Manifest, public: PublicDeposit) -> list[Point]:

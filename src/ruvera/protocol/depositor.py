@@ -1,8 +1,9 @@
 """A device's deposit, which runs beside its attempts: none, then sent, then proven.
 
-A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged. The
-proof is not persisted, since a recovery may drop its entry while the device is away. It is
-withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
+A cast has at most one deposit. It is persisted before it is sent. Only its kind can change, from
+fallback to exclusive, since a recovery may drop the reserve. The proof is not persisted, since a
+recovery may drop its entry while the device is away. It is withdrawn when a gateway lacks the
+deposit, since the ledger can also delete one.
 """
 
 from dataclasses import dataclass
@@ -15,7 +16,12 @@ from ruvera.election.deposit_proof import ProvenDeposit
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.protocol import frames
-from ruvera.protocol.deposit import compute_deposit_digest, create_deposit, split_deposit
+from ruvera.protocol.deposit import (
+    compute_deposit_digest,
+    create_deposit,
+    split_deposit,
+    upgrade_deposit,
+)
 from ruvera.protocol.device_state import Attempt, DeviceState, StateCipher
 from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
@@ -90,6 +96,16 @@ class Depositor:
         )
         state.deposit_count += 1
         state.is_exclusive |= is_exclusive
+
+    def upgrade_fallback(self, attempt: Attempt) -> bool:
+        """Make the stored fallback exclusive if `attempt` could still deal. Return success."""
+        state, deposit = self._state, self._state.deposit
+        is_undealt = self.may_deal and attempt.seat is None
+        if deposit is None or deposit.public.join != attempt.join or not is_undealt:
+            return False
+        state.deposit = upgrade_deposit(self._manifest, deposit, SigningKey(attempt.signing_seed))
+        state.is_exclusive = True
+        return True
 
     def is_own_deposit(self, digest: bytes) -> bool:
         """Return whether `digest` is that of this cast's deposit."""

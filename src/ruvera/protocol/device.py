@@ -477,6 +477,8 @@ class Device:
             self._depositor.store_deposit(election_key, attempt, is_exclusive_requested)
             self._deposited_at_s = self.wall_clock()
             self._claims.clear()  # An earlier refusal says nothing about this deposit.
+        elif is_exclusive_requested and self._depositor.upgrade_fallback(attempt):
+            self._deposited_at_s = self.wall_clock()
         return Step(encode(state), (encode(state.deposit),))
 
     def _handle_deposit_entry(self, entry: ProvenEntry) -> Step:

@@ -6,7 +6,12 @@ from typing import NamedTuple
 from ruvera.client.state_store import StateStore
 from ruvera.crypto.sharing import interpolate_vectors
 from ruvera.crypto.vector_sharing import sum_shares
-from ruvera.election.deposit_entries import SetConfirmed, SetOpened, SetReleased
+from ruvera.election.deposit_entries import (
+    SetConfirmed,
+    SetOpened,
+    SetReleased,
+    compute_fallback_digest,
+)
 from ruvera.election.entries import (
     ClusterAborted,
     ClusterOpened,
@@ -128,7 +133,9 @@ class DepositMonitor:
             return
         self.deposits[digest] = deposit
         values = {public.join.header, public.ephemeral_key, public.commitments}
-        if values & self._used_values:
+        fallback = self.deposits.get(compute_fallback_digest(digest))
+        is_upgrade = fallback is not None and fallback.frame.shares == deposit.frame.shares
+        if values & self._used_values and not is_upgrade:
             raise ViolationError("P2", f"voter {voter} reused a join, a key or a polynomial")
         self._used_values |= values
         if public.is_exclusive:

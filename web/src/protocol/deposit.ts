@@ -20,17 +20,29 @@ export function computeDepositDigest(
   manifestDigest: Uint8Array,
   publicPart: Omit<Deposit["public"], "signature">,
 ): Uint8Array {
-  return hashFields(
+  const digest = hashFields(
     "deposit",
     manifestDigest,
     computeJoinId(manifestDigest, publicPart.join.header),
     publicPart.join.header.signature,
-    Number(publicPart.isExclusive),
     publicPart.commitments,
     publicPart.ephemeralKey,
     publicPart.ephemeralProof,
     publicPart.shareDigests,
   );
+  return publicPart.isExclusive ? digest : hashFields("fallback-deposit", digest);
+}
+
+/** Returns `fallback` as an exclusive deposit. `signingSeed` is that of its join. */
+export async function upgradeDeposit(
+  manifestDigest: Uint8Array,
+  fallback: Deposit,
+  signingSeed: Uint8Array,
+): Promise<Deposit> {
+  const fields = { ...fallback.public, isExclusive: true };
+  const signingKey = await importKeyPair("Ed25519", signingSeed);
+  const signature = await signMessage(signingKey, computeDepositDigest(manifestDigest, fields));
+  return { ...fallback, public: { ...fields, signature } };
 }
 
 /**

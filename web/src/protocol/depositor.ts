@@ -1,7 +1,8 @@
 /**
  * The rules of a device's deposit: a port of `ruvera.protocol.depositor`.
  *
- * A cast has at most one deposit. It is persisted before it is sent, and only repeated unchanged.
+ * A cast has at most one deposit. It is persisted before it is sent. Only its kind can change, from
+ * fallback to exclusive, since a recovery may drop the reserve.
  * The proof is not persisted, since a recovery may drop its entry while the device is away. It is
  * withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
  */
@@ -9,9 +10,9 @@
 import { equalBytes } from "../bytes.ts";
 import type { ProvenDeposit } from "../election/deposit-proof.ts";
 import { computeDepositDigest } from "./deposit.ts";
-import type { DeviceState } from "./device-state.ts";
+import type { Attempt, DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
-import type { ServerFrame } from "./frames.ts";
+import type { Deposit, ServerFrame } from "./frames.ts";
 
 /**
  * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
@@ -35,6 +36,12 @@ export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | n
 
 /** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
 export const SMALL_ROLL_SIZE = 21;
+
+/** Returns whether `deposit` is a fallback of `attempt`, which could still deal. */
+export function canUpgrade(state: DeviceState, attempt: Attempt, deposit: Deposit): boolean {
+  const { signingKey } = deposit.public.join.header;
+  return canDeal(state) && !attempt.seat && equalBytes(signingKey, attempt.join.header.signingKey);
+}
 
 /** Returns whether `digest` is that of this cast's deposit. */
 export function isOwnDeposit(

@@ -21,9 +21,10 @@ import { VerificationError } from "../errors.ts";
 import { CAST_TIMEOUT_MS, CastClock, isRecent } from "./cast-clock.ts";
 import { ElectionContext } from "./context.ts";
 import { declineRoster } from "./decline.ts";
-import { PreparedDeposit } from "./deposit.ts";
+import { PreparedDeposit, upgradeDeposit } from "./deposit.ts";
 import {
   canDeal,
+  canUpgrade,
   createDepositProof,
   type DepositProof,
   getDepositKind,
@@ -538,6 +539,14 @@ export class Device {
       state.is_exclusive ||= isExclusive;
       this.#depositedAtMs = Date.now();
       this.#claims.clear(); // An earlier refusal says nothing about this deposit.
+    } else if (isExclusiveRequested && canUpgrade(state, attempt, state.deposit)) {
+      state.deposit = await upgradeDeposit(
+        this.manifest.digest,
+        state.deposit,
+        attempt.signingSeed,
+      );
+      state.is_exclusive = true;
+      this.#depositedAtMs = Date.now();
     }
     return { state: encodeDeviceState(state), frame: state.deposit };
   }

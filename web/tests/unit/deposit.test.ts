@@ -105,6 +105,18 @@ test("two deposits of one device are valid, and share no join, key or coefficien
   for (const deposit of [first, second]) await verifyDeposit(deposit);
 });
 
+test("an upgrade changes only the kind and the signature of a fallback", async () => {
+  const device = await startCast();
+  const { deposit: fallback } = await requestDeposit(device, false);
+  const { deposit, state } = await requestDeposit(device);
+  expect([fallback.public.isExclusive, deposit.public.isExclusive]).toEqual([false, true]);
+  const { signature } = fallback.public;
+  expect({ ...deposit.public, isExclusive: false, signature }).toEqual(fallback.public);
+  expect(decodeDeviceState(state)).toMatchObject({ is_exclusive: true, deposit_count: 1 });
+  await verifyDeposit(deposit);
+  expect((await requestDeposit(device)).deposit).toEqual(deposit);
+});
+
 test("a reloaded page deposits its stored join, and repeats that deposit unchanged", async () => {
   const reloadDevice = (state: Uint8Array) => {
     const device = new Device(manifest, credential, election);

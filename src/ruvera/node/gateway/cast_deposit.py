@@ -162,8 +162,11 @@ class CastDeposit:
 
     def _may_be_exclusive(self) -> bool:
         state, arrival = self._context.state, self._arrival
+        # The ledger may have the device's fallback, or get it from another gateway.
+        has_fallback = arrival.hello.deposit_kind is DepositKind.FALLBACK
         return not (
             self.has_dealt
+            or (has_fallback and not state.is_needed_for_reserve(arrival.voter_index))
             or arrival.hello.join.header.exposure_count
             or state.get_reserving_cluster(arrival.voter_index)
             or state.deposits.is_exposed(arrival.voter_index)

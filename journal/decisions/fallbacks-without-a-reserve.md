@@ -1,0 +1,49 @@
+# A device upgrades a fallback that the ledger lacks
+
+**Problem.** A fallback is counted only in a set with ten exclusive deposits. Two expected failures showed fallbacks that waited for those forever.
+
+| Case | Result | Status |
+| --- | --- | --- |
+| Honest servers: a recovery drops the reserve, and 11 connected devices repeat their fallbacks | 0 of 11 counted | Fixed: 11 of 11 |
+| A malicious gateway requests only fallbacks (K294) | 0 of 12 counted | Open |
+
+The first guess was that both have one cause, and so one fix. In the first case the device is connected and the ledger lacks its deposit.
+In the second the ledger has the deposit, the member has left, and the gateway does not cooperate.
+
+## The rule
+
+If a fallback's join could still deal, its device answers an exclusive request by signing the same shares as exclusive. It persists `is_exclusive` first,
+and never deals afterwards. The upgrade reveals only a signature, and no rule of the trustees changes: they remember voters, not deposits.
+The ledger records it like any deposit, so only if the voter has none.
+
+A fallback's digest is now the hash of its upgrade's. A restoration thus recognizes a member's pending upgrade as the same ballot, and takes the fallback instead.
+
+| Option | Result |
+| --- | --- |
+| A new exclusive deposit, from a new join of the same choice | Built first, since it changes no format. It counted the 11. But one connected member of a dropped set then blocked its restoration if the trustees started late: 0 of 13 counted instead of 13. A reloaded page also lacks the choice. |
+| **Sign the same deposit again, with linked digests** | Chosen: 11 of 11, and 13 of 13. It needs the join's key, so a device that has changed its join keeps its fallback. |
+| One digest for both kinds | Not built. Holders and trustees store by digest, so a server could supply the other kind. |
+
+A gateway requests the upgrade only while the ledger has under ten exclusive deposits and none of the voter. With any short reserve as the condition,
+an ordinary failover could race the first gateway's fallback, and the member would read that an earlier ballot may count.
+A device whose recorded deposit has lost its shares would also send another digest, instead of restoring them.
+
+MODEL
+
+## Options for the malicious gateway
+
+None was built or modelled, since each fails on the same counterexample. **A gateway can make a device deal without any ledger entry.** It sends a roster of
+ten joins, taken from its own devices or from recorded deposits. The device then counts its seat as an exposure, and may make only a fallback.
+This also bypasses the special case for rolls of up to 21, which was thought to be complete. `tests/protocol/test_depositor.py` has that expected failure.
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| The ledger lets a device declare its recorded fallback exclusive | Also covers a recovery that keeps the fallback | The malicious gateway never requests it, and the member leaves. The ledger must link both deposits, or a gateway could swap in a withheld choice. |
+| The same, when the verdict in the deposit's own proof states a short reserve | No further proof to verify | A second commit within the stay, and new verdict and digest formats. A seated device cannot comply. |
+| A request for a fallback carries a proof of the reserve | Replaces the special case, and would pass `test_fallback_requests.py` | It protects only until the gateway knows ten joins. It needs a new verdict field, and a proof stays valid after its reserve is spent or dropped. |
+| Holders refuse the fallback of an unexposed join while the reserve is short | No new format. The member is not told "deposited", and can use another gateway. | The same bypass. With honest servers, it loses a fallback that races the unlocking, unless it applies only before the first reserve. |
+| Holders refuse every fallback before the first reserve | No bypass | After a recovery to that point, exposed members could not deposit, although ten new members may follow. |
+| **A device neither deals nor makes a fallback without a proof of the reserve** | Removes the cause, up to stale proofs, and the special case | Every cast pays for it, so it needs a capacity measurement first. This is the option to build. |
+
+One proven entry has 1,079 bytes with 8 servers and 7,551 with 200. Python verified it in 0.5 and 6 ms of CPU time, in one run each.
+No option counts a member whose gateway discards the deposit and who leaves without a proof. The gain is that "deposited" implies a reserve.
