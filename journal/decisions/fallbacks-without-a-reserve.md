@@ -28,7 +28,10 @@ A gateway requests the upgrade only while the ledger has under ten exclusive dep
 an ordinary failover could race the first gateway's fallback, and the member would read that an earlier ballot may count.
 A device whose recorded deposit has lost its shares would also send another digest, instead of restoring them.
 
-MODEL
+The safety model now requests upgrades whatever the ledger has. It passes 20,000 seeds with 25,745 recorded upgrades, and all 46 mutants fail.
+A device that upgrades after its deal, or deals after its upgrade, yields a set with under ten fresh ballots (seeds 3,161 and 206).
+The second mutant survived until an action withheld the upgrades across a cluster and a recovery.
+The simulator's monitor still forbids two deposits with one join, key or polynomial, except a fallback and its upgrade.
 
 ## Options for the malicious gateway
 
