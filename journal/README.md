@@ -52,6 +52,7 @@ Models wrote every review here; none is an expert audit.
 - [Evidence under lying peers](decisions/evidence-integrity.md)
 - [Bounding exposure](decisions/exposure-bound.md)
 - [Fast failure detection against false suspicions](decisions/failure-detection.md)
+- [A device upgrades a fallback that the ledger lacks](decisions/fallbacks-without-a-reserve.md)
 - [One lobby rule in five lines](decisions/five-line-lobby.md)
 - [Forks and deliberate recovery](decisions/forks-and-recovery.md)
 - [Four lobby rules](decisions/four-lobby-rules.md)

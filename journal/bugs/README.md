@@ -293,7 +293,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
 | K293 | fixed before any release: one unusable deposit cost the last set, and full sets exceeded evidence repair's limit | tests/ledger/test_set_restoration.py; tests/simulation/test_set_evidence_repair.py | [restored-sets](../decisions/restored-sets.md) |
-| K294 | open (xfail) for rolls of over 21: a gateway requests only fallback deposits | test_fallback_requests.py | [restored-sets](../decisions/restored-sets.md) |
+| K294 | open (xfail): a gateway gets only fallback deposits from its devices | test_fallback_requests.py; tests/protocol/test_depositor.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
 | K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
 | K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
 | K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
@@ -301,9 +301,11 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K299 | fixed: on slow disks, a complaint about a committed entry made followers suspect an honest leader. Open (xfail): a false complaint still does | tests/consensus/test_censorship.py::test_complaint_makes_nobody_suspect_a_leader_with_slow_disks | [k299-complaints-on-slow-disks](k299-complaints-on-slow-disks.md) |
 | K300 | fixed: an idle leader stepped down on a batch from before its disk became slow | tests/node/test_ticks.py | [slow-disks-on-an-idle-ledger](slow-disks-on-an-idle-ledger.md) |
 | K301 | fixed before any release: a restored set blocked a dropped revocation or postal mark | tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
-| K302 | open (xfail): a device repeats its fallback deposit although a recovery has dropped the reserve | test_dropped_sets.py::test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
+| K302 | fixed before any release for a connected device that has not dealt: it repeated its fallback after a recovery dropped the reserve | test_dropped_sets.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
 | K303 | fixed before any release: any server could restore a set, which replaced newer deposits | tests/ledger/test_set_restoration.py; tests/simulation/test_dropped_sets.py | [restored-sets](../decisions/restored-sets.md) |
 | K304 | fixed before any release: a suspension of all machines made the certified latest end of the grace too early | tests/node/test_clock_bounds.py | [rounds-sets-and-key-part](../reviews/rounds-sets-and-key-part.md) |
 | K305 | fixed before any release: deposits kept an overload alive, and queued members who left were not counted | test_deposit_backlog.py | [deposit-feedback](../decisions/deposit-feedback.md) |
 | K306 | fixed before any release: trustees could not send a request above 16 KiB, so a close hung | tests/server/test_trustee_api.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
+| K308 | fixed before any release: a tick proved a correct clock slow | in the journal | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
+| K309 | fixed: one gateway could stall a cast for a whole short grace. One that claims a queue still holds it for 200 s | test_malicious_servers.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |

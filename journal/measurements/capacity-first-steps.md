@@ -14,4 +14,4 @@ Each decision has its change's gain by itself, measured on a busy machine: [roun
 - Three of the six runs on 200 servers waited over 200 s for their host, and the table omits them. The new code's p99 was then 28 s, and the old code's 8.5 and 53 s.
   Both collapse when the machine runs short of CPU. The comparison needs repeating.
 - We expected 45 to 50 ms on 200 servers, and a follower's 43 to 47 µs from the development machine. Both estimates were too low.
-- Nothing was gained on 8 servers. Rounds and evidence copies are a small part there, and the gateway, the coordinator and the attesters are unchanged.
+- Nothing was gained on 8 servers. Rounds and evidence copies are a small part there, and the gateway, the coordinator and the attesters are not optimized.
