@@ -47,10 +47,10 @@ Three expected values changed with it, in `test_http_api.py`, `test_amendment_sc
 
 ## Runs
 
-Eight shared cores ran up to eight elections at once, at up to 95% load. No failure came from CPU starvation. All runs have seed 0, and 5 to 8 servers.
+Eight shared cores ran up to eight elections at once, at up to 95% load. No failure came from CPU starvation. All runs have seed 0, and 5 to 17 servers.
 
 These ran with trustees for the first time, or had failed once, and passed: both `restore_all_*` with a mirror, `leave_majority_without_quorum`, `recover_bare_majority_after_close`,
-`recover_old_disks_after_result`, `report_rollback_in_grace`, `return_to_stopped_mirror`, `flood_reports_and_uploads` and `restart_with_two_slow_clocks`.
+`recover_old_disks_after_result`, `report_rollback_in_grace`, `return_to_stopped_mirror`, `flood_reports_and_uploads`, `restart_with_two_slow_clocks` and, after the fixes, `run_four_malicious_servers`.
 
 The new ones are in `storage_scenarios.py`:
 
@@ -63,7 +63,7 @@ The new ones are in `storage_scenarios.py`:
 | `replace_every_disk` | 211 | Eight disks, twice; the export has all evidence |
 | `kill_random_processes` | 431 | Pass, with a snapshot every 16 entries |
 | `kill_and_pause_workers` | 118 | Pass, with the reference ballot and 43 signals |
-| `damage_stored_files` | 315 | A flipped or truncated snapshot is ignored; a truncated or missing log, or two flipped seals, stop the start |
+| `damage_stored_files` | 315 | A flipped or truncated snapshot is ignored; a truncated or missing log, a flipped frame, or two flipped seals stop the start |
 | `fail_writes` | 315 | Under a file size limit the server exits, and later rejoins |
 | `lose_all_disks_with_pending_deposits`, `restore_all_after_members_left` | | Bug 1; both pass with the fix |
 
@@ -76,4 +76,4 @@ Two scenarios first had only members who leave, and the checks refuse a history 
 
 - A trustee logs nothing when its upload of public parts fails, which hid bug 1.
 - A trustee's status line says "Waiting for trustees" with all four names whenever a deposit is fresh, although all are running.
-- Not run: `run_four_malicious_servers`, power loss, damage to `tally.sqlite`, a snapshot at its real interval, and loads above 12 casts a second.
+- Not run: power loss, damage to `tally.sqlite`, a snapshot at its real interval, and loads above 12 casts a second.
