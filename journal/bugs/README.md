@@ -307,5 +307,6 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K305 | fixed before any release: deposits kept an overload alive, and queued members who left were not counted | test_deposit_backlog.py | [deposit-feedback](../decisions/deposit-feedback.md) |
 | K306 | fixed before any release: trustees could not send a request above 16 KiB, so a close hung | tests/server/test_trustee_api.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
-| K308 | fixed before any release: a tick proved a correct clock slow | in the journal | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
+| K308 | fixed before any release: a tick proved a correct clock slow | test_clock_errors.py | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
 | K309 | fixed: one gateway could stall a cast for a whole short grace. One that claims a queue still holds it for 200 s | test_malicious_servers.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
+| K310 | open: a restored set takes the reserve, and pending fallbacks stay uncounted | seed 21 of the scenario `trustees` | [upgrades-and-restorations](../reviews/upgrades-and-restorations.md) |
