@@ -20,6 +20,33 @@ No list named these.
 | `test_subtotal_of_a_dropped_branch_counts_no_replaced_code` | It was the one other test that could lose any voter. | It loses none. |
 | `test_every_message_and_entry_type_is_forged` | The variant that required a rejected subtotal. | It always requires one. |
 
+## A roster that reached only one gateway
+
+`test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster` failed from 251bdd3b on, for two reasons.
+
+**A bug: the four members who had the roster were exposed.** Their cluster needs `Dissolve` statements from the other members. The successor broadcast the roster
+only after 1 s, when a second cluster had reserved or counted those. It now broadcasts after 0.2 s, also to reserved voters, who decline. The bug is older than
+251bdd3b, which seats voters sooner and so made seed 0 show it.
+
+| Variant, seeds 0 to 11, `is_opened` false | Seeds with exposed voters | Seeds with 30 receipts within 30 s | Fewest receipts |
+| --- | --- | --- | --- |
+| Before the fix | 11 | 0 | 17 |
+| 251bdd3b's change reverted | 7 | 4 | 17 |
+| Broadcast at once | 0 | 2 | 19 |
+| **After 0.2 s, also to reserved voters** | 0 | 1 | 19 |
+| After 0.1 s or 0.3 s, also to reserved voters | 0 | 2 | 19 |
+
+A broadcast at once with the next one after 1 s failed `test_roster_of_a_coordinator_that_is_suspended_before_its_opening_is_adopted_early`, probably since a broadcast
+postpones the gateways' attaches. The gap is now at least 2 s.
+
+**The test demanded more than the design promises.** A lobby seats 20 at once, and otherwise needs 12. Seed 0 used to split the 30 voters into 14 and 16.
+It now seats 20, and the other 10 have fallback deposits within 3 s.
+
+Its replacement, `test_thirty_voters_are_counted_unexposed_when_only_one_gateway_got_their_roster`, has the same faults, workload, seed and 30 s. At that time every
+device must have a receipt or a deposit, fewer than 12 may lack a receipt, no cluster may be open and nobody may be exposed. All must be counted in the end. It fails without the fix.
+
+Left open: the coordinator crashes before it submits `ClusterOpened`, so both values of `is_opened` give the same ledger in seed 0.
+
 ## The two older questions
 
 **Inadmissible entries.** It is right to expect no rejected entry of these types, since an honest leader refuses them before the ledger. But the test then checked

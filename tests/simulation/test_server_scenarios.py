@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.consensus.messages import Submit
 from ruvera.node.coordinator.messages import ForwardRequest
+from ruvera.node.lobby.lobby import MIN_ROSTER_SIZE
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import Record
@@ -52,7 +53,7 @@ def test_devices_that_fail_over_are_answered_within_ten_seconds(
 
 
 @pytest.mark.parametrize("is_opened", [True, False])
-def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
+def test_thirty_voters_are_counted_unexposed_when_only_one_gateway_got_their_roster(
     election: SimulatedElection, is_opened: bool
 ) -> None:
     world, leader = election.world, election.find_leader()
@@ -71,7 +72,10 @@ def test_thirty_voters_get_receipts_when_only_one_gateway_got_their_roster(
 
     world.message_filters.append(filter_message)
     devices = election.add_devices(6, region=gateway) + election.add_devices(24, region=3)
-    wait_for_receipts(election, devices, timeout_s=30)
+    world.run_for(30)  # Includes the abort of an undissolved cluster after 20 s.
+    wait_for_receipts_or_deposits(election, devices, timeout_s=0)
+    assert sum(not device.has_receipt for device in devices) < MIN_ROSTER_SIZE
+    assert not election.get_state().open_clusters
     assert election.list_exposed_voters() == []
     world.message_filters.remove(filter_message)
     world.hosts[coordinators[0]].start()

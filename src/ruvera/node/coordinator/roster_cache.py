@@ -54,12 +54,16 @@ class RosterCache:
             context.runtime.broadcast(context.replica.live_servers, request)
 
     def _list_awaited_joins(self, cluster_id: bytes) -> tuple[bytes, ...]:
-        """Return the join IDs of the roster's free voters, if these suffice to dissolve it."""
-        context, join_ids = self._context, self._list_join_ids(cluster_id)
-        free_join_ids = tuple(join_ids[voter] for voter in join_ids if context.state.is_free(voter))
+        """Return the join IDs of the roster's uncounted voters, if these suffice to dissolve it."""
+        state, join_ids = self._context.state, self._list_join_ids(cluster_id)
+        awaited_join_ids = tuple(
+            join_id
+            for voter, join_id in join_ids.items()
+            if state.is_free(voter) or state.get_reserving_cluster(voter)
+        )
         # With too few members left for a dissolve, a deal would only expose the dealer.
         required_count = compute_dissolve_quorum(len(join_ids)) + SPARE_MEMBER_COUNT
-        return free_join_ids if len(free_join_ids) >= required_count else ()
+        return awaited_join_ids if len(awaited_join_ids) >= required_count else ()
 
     def has_join(self, cluster_id: bytes, voter: int) -> bool:
         """Return whether a valid roster has `voter`. If it is missing, request it."""

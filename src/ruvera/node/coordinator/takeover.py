@@ -31,6 +31,9 @@ from ruvera.serialization import encode
 # A dissolve and a second cluster take over twice as long, so a successor that may still finish
 # waits this long after the latest answer.
 POLL_IDLE_S = 0.7
+# Gateways attach their members first. Members whom a lobby has seated again can decline an adopted
+# cluster's roster only until their other cluster ends.
+FIRST_BROADCAST_AGE_S = 0.2
 # A search may ask every server, so it is repeated no sooner than its requests time out.
 SEARCH_INTERVAL_S = REQUEST_TIMEOUT_S
 # A member that can return has noticed its gateway's failure and reconnected well within this time.
@@ -72,7 +75,7 @@ class Polling(RoundStage):
         self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None
         self._is_searching = False
         self._next_search_age_s = 0.0
-        self._next_broadcast_age_s = PEER_TIMEOUT_S
+        self._next_broadcast_age_s = FIRST_BROADCAST_AGE_S
 
     def build_request(self, voter: int) -> bytes | None:
         return self._request
@@ -108,16 +111,18 @@ class Polling(RoundStage):
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
+        may_broadcast = is_idle or self._next_broadcast_age_s == FIRST_BROADCAST_AGE_S
         if may_count and self._recovered_roster is not None and self._can_resume():
             self._resume_dealing(self._recovered_roster)
         elif (self._can_dissolve() and (is_idle or self._is_certificate_impossible())) or (
             self.get_age_s() >= POLL_TIMEOUT_S and self._has_unreleased_quorum()
         ):
             self.round.enter_stage(Dissolving(self.round))
-        elif is_idle and self.get_age_s() >= self._next_broadcast_age_s:
+        elif may_broadcast and self.get_age_s() >= self._next_broadcast_age_s:
             age_s = self.get_age_s()
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
-            self._next_broadcast_age_s = age_s + min(age_s + PEER_TIMEOUT_S, DEVICE_TIMEOUT_S)
+            gap_s = max(age_s, PEER_TIMEOUT_S) + PEER_TIMEOUT_S
+            self._next_broadcast_age_s = age_s + min(gap_s, DEVICE_TIMEOUT_S)
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self.round.rosters.broadcast_roster(self.round.cluster_id)
 
