@@ -22,7 +22,7 @@ Interrupted blocks are not counted. One of them, from 9140000, had the failure o
 | --- | --- | --- | --- |
 | 9200010 | A certain tick 46 hours ahead | Product: [a correct clock was proved slow](../bugs/correct-clock-proved-slow.md) | Fixed |
 | 1 of `attacks`, in the suite | An uncounted voter | Product: [a stalled cast outlasted a short grace](../bugs/stalled-cast-outlasts-a-short-grace.md) | Fixed |
-| 4 of a draft of `trustees` | 12 uncounted depositors, with honest servers | Product: see below | **Open** |
+| 4 of a draft of `trustees` | 12 uncounted depositors, with honest servers | Product: see below | Changed in 60b3b75d |
 | 9130084 | `IndexError` | The harness resubmitted a subtotal, but every voter had deposited | Fixed |
 | 9140009 | A set with nine ballots that no peer sum has | Second devices deposited after a recovery had dropped their cluster: the known limit K19. The monitor now exempts those voters here too. It still checks each device against its own sums. | Limit |
 | 9141070 | No result | A recovery kept a subtotal and lost all its evidence, so the trustees' key part refused to decrypt, as documented. The scenario now requires that refusal. | Limit |
@@ -35,13 +35,13 @@ The last three have no directed test yet.
 Seeds with honest servers and no recovery excused nobody. With a recovery, 27 of the first 1,040 seeds excused voters as `dropped`: they had left, and every mirror was stopped or behind.
 One excused four voters as `reserve_spent`, the design's open risk 2.
 
-### Open: a recovery that drops the reserve
+### A recovery that drops the reserve
 
 A device repeats its deposit unchanged. If a recovery drops the reserve, whose members have left, the connected members send their fallback deposits again, although they never dealt and could deposit as exclusive.
 Unless ten other members then deposit, none of them is counted. The design's open risks do not name this. The harness calls it `reserve_dropped`, and it excused 13 voters in the last 14 seeds of `trustees`.
-`test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve` is its strict expected failure.
+`test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve` reproduced it.
 
-A fix would let a device that has not dealt answer an exclusive request with a new deposit, from a new join. That changes rule 5 in both devices, and needs the safety model and a review of secrecy first.
+This describes the commits above. Since 60b3b75d a device [upgrades its fallback](upgrades-and-restorations.md), and none of the counted seeds ran with that.
 
 ## What the scenarios lacked
 

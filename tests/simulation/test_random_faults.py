@@ -34,6 +34,16 @@ def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
     assert report.statistics["fault.recover_ledger"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K310: a restored set takes the reserve"
+)
+def test_fallback_depositors_are_counted_beside_a_restored_last_set() -> None:
+    failure = run_seed(21, scenario_name="trustees").failure
+    if failure is not None and "voters [2, 7] stayed, but are not counted" not in failure:
+        pytest.fail(failure)
+    assert failure is None
+
+
 def test_seed_reproduces_in_a_process_with_another_hash_seed() -> None:
     process = subprocess.run(
         [sys.executable, "-m", "tests.simulation.run", "--first-seed", "12"],

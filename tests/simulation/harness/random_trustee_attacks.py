@@ -11,9 +11,11 @@ from ruvera.election.deposit_entries import (
     DepositSummary,
     SetConfirmed,
     SetRestored,
+    compute_fallback_digest,
 )
+from ruvera.runtime import Table
 from ruvera.serialization import Record
-from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.final_checks import check_grace, finish_election
 from tests.simulation.harness.ledger_monitor import has_evidence
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import list_entries
@@ -105,14 +107,14 @@ def run_election(election: TrusteeAttackElection) -> None:
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(12, 30))
     world.run_for(5)
     if election.has_trustee_key and _is_evidence_destroyed(election):
-        # A documented limit: the trustees decrypt no total that they cannot verify.
-        election.fault_names.append("destroy_evidence")
+        if election.close_s > world.now_s:
+            election.schedule_close()
+        election.wait_until(lambda: election.ledger.is_closed, PROGRESS_TIMEOUT_S, "close")
         world.run_for(2 * GRACE_S)
-        if _is_evidence_destroyed(election):
-            if election.get_state().counts:
-                raise ViolationError("P5", "the trustees decrypted a subtotal without evidence")
-            return
-    finish_election(election, PROGRESS_TIMEOUT_S)
+    if election.has_trustee_key and _is_evidence_destroyed(election):
+        _check_election_without_evidence(election)
+    else:
+        finish_election(election, PROGRESS_TIMEOUT_S)
     _check_confirmed_sets(election, confirmed_ids)
     check_postal_voters(election)
 
@@ -179,6 +181,19 @@ def _is_evidence_destroyed(election: TrusteeAttackElection) -> bool:
     )
 
 
+def _check_election_without_evidence(election: TrusteeAttackElection) -> None:
+    """Require a documented limit: the trustees decrypt no total that they cannot verify."""
+    election.fault_names.append("destroy_evidence")
+    if election.get_state().counts:
+        raise ViolationError("P5", "the trustees decrypted a subtotal without evidence")
+    election.time.check_ticks()
+    check_grace(election)
+    election.deposits.check_sums()
+    tables = [item for item in Table if item is not Table.LOG or not election.malicious_servers]
+    disks = (disk for host in election.list_honest_hosts() for disk in host.list_disks())
+    election.privacy.check_disks(disks, tables)
+
+
 def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) -> None:
     """Require each set that an honest trustee confirmed, unless a member has another ballot."""
     state = election.get_state()
@@ -191,7 +206,10 @@ def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) 
             last_digests.update((item.voter_index, item.digest) for item in deposits)
 
     def has_other_deposit(item: DepositSummary) -> bool:
-        return last_digests.get(item.voter_index, item.digest) != item.digest
+        """An upgrade and its fallback are one deposit."""
+        digest = last_digests.get(item.voter_index, item.digest)
+        is_same = item.digest in (digest, compute_fallback_digest(digest))
+        return not is_same and digest != compute_fallback_digest(item.digest)
 
     for restoration in list_entries(election, SetRestored):
         if any(map(has_other_deposit, restoration.deposits)):
