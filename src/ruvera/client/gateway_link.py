@@ -25,7 +25,8 @@ SLOW_ROUND_TRIP_S = 0.25
 # Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 PROGRESS_TIMEOUT_S = 45.0
 # An honest gateway proves a deposit within 3 s, or 4 s while a region fails.
-MIN_PROGRESS_TIMEOUT_S = 10.0
+# During an outage, it may hold a cast for 10 s before it sends a retry-after.
+MIN_PROGRESS_TIMEOUT_S = 12.0
 # Under overload, each change costs a handshake.
 QUEUED_PROGRESS_TIMEOUT_S = 200.0
 # Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.

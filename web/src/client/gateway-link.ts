@@ -17,7 +17,8 @@ const SLOW_ROUND_TRIP_MS = 250;
 // Heartbeats prove nothing, so a cast without progress for this long changes its gateway.
 const PROGRESS_TIMEOUT_MS = 45_000;
 // An honest gateway proves a deposit within 3 s, or 4 s while a region fails.
-const MIN_PROGRESS_TIMEOUT_MS = 10_000;
+// During an outage, it may hold a cast for 10 s before it sends a retry-after.
+const MIN_PROGRESS_TIMEOUT_MS = 12_000;
 // Under overload, each change costs a handshake.
 const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
 // Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.

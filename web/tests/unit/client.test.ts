@@ -72,7 +72,7 @@ describe("GatewayLink", () => {
     [false, 260, false, 45],
     [true, 260, false, 200],
     [false, 60, false, 20],
-    [false, 5, false, 10],
+    [false, 5, false, 12],
     [false, 60, true, 45],
   ])(
     "leaves a gateway that only sends heartbeats (queued: %s, grace: %i s, proof: %s)",
