@@ -186,9 +186,11 @@ Models wrote every review here; none is an expert audit.
 - [Review of rollback reports, mirrors, ticks and lost evidence](reviews/rollbacks-mirrors-and-ticks.md)
 - [Review of endorsed rounds, restored sets, the trustees' key part, the log and the time bounds](reviews/rounds-sets-and-key-part.md)
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
+- [Fresh seeds and planted bugs for the standing cluster](reviews/standing-cluster-seeds.md)
 - [Review of the standing cluster's secrecy and count](reviews/standing-cluster.md)
 - [Tenth review](reviews/tenth-review.md)
 - [Elections with trustees on real processes](reviews/trustees-on-real-processes.md)
+- [Review of upgraded fallbacks and the stricter restoration](reviews/upgrades-and-restorations.md)
 - [Walk-through as a new user](reviews/user-walk-through.md)
 - [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
 

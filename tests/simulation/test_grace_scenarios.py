@@ -74,9 +74,8 @@ def test_no_server_serves_the_election_key_across_close(election, outage_s):
     assert len(election.privacy.joins) == RESERVE_SIZE
     end_outage(election)
     finish_without_loss(election)
-    state, set_voters = election.get_state(), election.list_set_voters()
-    assert state.ballot_count == RESERVE_SIZE + len(devices)
-    assert state.grace_ballot_count == state.ballot_count - len(set_voters) > 0
+    state = election.get_state()
+    assert state.grace_ballot_count == state.ballot_count == RESERVE_SIZE + len(devices)
 
 
 def test_devices_reach_only_a_minority_until_a_minute_after_close(election):
