@@ -6,7 +6,7 @@
 
 1. K294: a malicious gateway can leave a small election without exclusive deposits. Let a device neither deal nor make a fallback without a proof of the reserve, and measure its cost.
    K310: a restored set can take the reserve, and leave any number of fallbacks uncounted.
-   [Three seeds](reviews/standing-cluster-seeds.md) fail with honest servers, and have no test: `standing` 9300113 (K311), and `trustees` 9300208 and 9300211.
+   [Seeds](reviews/standing-cluster-seeds.md) 9300208 and 9300211 of `trustees` leave voters uncounted after a recovery, with honest servers. They have no test, and neither has [K311](bugs/k311-withdrawn-mirror-offer.md).
 2. Without spare CPU, members who leave early stay uncounted (4 of 832, untraced), and 28 servers on 4 cores stall. One run of 200 servers on a contended host had a p99 of 28 s.
    After a region's loss, the median was 1.4 to 2.9 times that with deposits off; repeat that on idle cores, at 80% of capacity.
 3. [Capacity](measurements/capacity-first-steps.md) misses its targets for CPU time and p99. Next are the gateway, the coordinator and the attesters; idle timers (7 ms a second);

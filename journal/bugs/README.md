@@ -310,4 +310,5 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K308 | fixed before any release: a tick proved a correct clock slow | test_clock_errors.py | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
 | K309 | fixed: one gateway could stall a cast for a whole short grace. One that claims a queue still holds it for 200 s | test_malicious_servers.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
 | K310 | open (xfail): a restored set takes the reserve, and pending fallbacks stay uncounted | seed 21 of the scenario `trustees` | [upgrades-and-restorations](../reviews/upgrades-and-restorations.md) |
-| K311 | open, not traced, no test: a cold start waits over 30 s for an entry that only a mirror has shown | seed 9300113 of the scenario `standing`, at f7eb26d | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K311 | open, no test: a cold start waits 60 s for a mirror's offer | seed 9300113 of the scenario `standing`, at f7eb26d | [k311-withdrawn-mirror-offer](k311-withdrawn-mirror-offer.md) |
+| K312 | fixed: members were exposed when a failed coordinator's roster had reached only them | test_server_scenarios.py | [changed-tests-0.6](../reviews/changed-tests-0.6.md) |
