@@ -13,9 +13,10 @@
    immediate deposit copies; and TLS in workers, which gain at most 1.4 times for yes/no.
    Not measured: `benchmarks.cluster_feed` on 200 servers, capacity with workers, a restart up to `/readyz`, the memory of `export`, `verify` and trustees at 3,000,000 ballots,
    a mirror's rate on 200 servers, and anything on many machines. The figures for 200 machines in docs/performance.md are 0.4.0's, and it has no sizing guide.
-4. 3,000 fresh seeds on one commit; [about 1,100](reviews/standing-cluster-seeds.md) ran, over several. That review's looser monitors need an independent check.
+4. 3,000 fresh seeds on one commit; [about 1,100](reviews/standing-cluster-seeds.md) ran over several, and 240 passed at 377ec96. That review's looser monitors need an independent check.
    A gateway that claims a queue holds a cast for 200 s, also in a short grace. The `trustees` scenario restores a set in only 1 of 60 seeds. Rule 31's turnover is unmeasured, and so is the need for standby, claims,
    roster_cache, ticket_lock and decline.
+   If all machines are suspended in the grace's last seconds, the certificate can omit that outage, and slow clocks can then make its latest end too early.
 5. The model checker covers neither the rounds' MACs nor the surge's endorsers. Unreviewed: the start-up mode, and the fixes of K287 to K290, K299 and K300.
    `tests/independent` does not judge `segment_encoded`, a set's selection, postal votes, cancelling or the key part. Most browser tests use a patched lobby.
 6. Vector ballots missed two targets on a busy machine: 130 to 187 ms after the click for yes/no (120), and 7.6 to 8.5 ms to verify a reference ballot (7). Its p99 at 5,000 a minute is
