@@ -13,7 +13,7 @@
    immediate deposit copies; and TLS in workers, which gain at most 1.4 times for yes/no.
    Not measured: `benchmarks.cluster_feed` on 200 servers, capacity with workers, a restart up to `/readyz`, the memory of `export`, `verify` and trustees at 3,000,000 ballots,
    a mirror's rate on 200 servers, and anything on many machines. The figures for 200 machines in docs/performance.md are 0.4.0's, and it has no sizing guide.
-4. 3,000 fresh seeds on one commit; [about 1,100](reviews/standing-cluster-seeds.md) ran over several, and 240 passed at 377ec96. That review's looser monitors need an independent check.
+4. 3,000 fresh seeds on one commit; [about 1,100](reviews/standing-cluster-seeds.md) ran over several, and 240 passed at 377ec96. First make the [weaker monitors](reviews/changed-tests-0.6.md#the-last-changes) strict again.
    A gateway that claims a queue holds a cast for 200 s, also in a short grace. The `trustees` scenario restores a set in only 1 of 60 seeds. Rule 31's turnover is unmeasured, and so is the need for standby, claims,
    roster_cache, ticket_lock and decline.
    If all machines are suspended in the grace's last seconds, the certificate can omit that outage, and slow clocks can then make its latest end too early.
@@ -25,7 +25,7 @@
    No test asserts the loss that is possible before the encoding. A trustee with a key part verifies evidence only after the close.
 8. Texts: those under "Left as they are" in [the election from the guides](reviews/election-from-the-guides.md). No mail announces a cancellation, and the page's check of a receipt file omits it.
    A trustee logs no failed upload, and its status names all trustees as awaited while a deposit is fresh.
-9. The manual beyond the README, the page's sizes, `make test-fast`'s time on 32 cores, the duplicated code, and 0.6.0's fixtures. `device.py` and `device.ts` have over 600 lines each.
+9. Delete `get_stalled_s`, which nothing calls. The manual beyond the README, the page's sizes, `make test-fast`'s time on 32 cores, the duplicated code, and 0.6.0's fixtures. `device.py` and `device.ts` have over 600 lines each.
    The time monitor exempts every outage with an uncertain tick.
 
 ## Leads that nobody has tried

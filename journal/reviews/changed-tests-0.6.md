@@ -80,3 +80,17 @@ Thirteen expected failures described permanent limits: K7, K15, K16 (2), K19, K2
 K18 has a new passing test. Every remaining expected failure names a bug that is open in [the list](../bugs/README.md).
 
 The leader that was deposed on slow disks is [K299](../bugs/k299-complaints-on-slow-disks.md).
+
+## The last changes
+
+A second model read these at a2fb120, and ran nothing. None of the remedies is applied yet.
+
+| Change | Verdict | Remedy |
+| --- | --- | --- |
+| The line count without garbage collection; `roll-digest` after key erasure; sets in `grace_ballot_count`; `absent_voters` | As strict | |
+| The replaced test of thirty voters | Weaker: 11 may lack a receipt at 30 s, and seed 0 needs 10 | Assert at most 10. |
+| The excuse `reserve_dropped` | Weaker: it covers every uncounted pending deposit, by timing alone | Require that the recovery dropped the reserve. Check whether it hides K310. |
+| The deposit monitor's exemption of voters at risk | Weaker: their sums after the recovery are exempt too | Exempt only dropped clusters. |
+| `_find_set` | Weaker: it trusts the server's state, and forgets released sets | Keep released sets for the check against clusters. |
+| The exclusion of postal voters | Slightly weaker: it trusts the server's marks | Use `election.marked_voters`. |
+| A fallback and its upgrade share a join | Narrowly weaker, by design | |
