@@ -8,7 +8,6 @@ Run from the repository root: python -m benchmarks.restart_cost
 
 import asyncio
 import logging
-import re
 import ssl
 import sys
 from contextlib import ExitStack, suppress
@@ -23,6 +22,7 @@ import uvloop
 from msgspec.structs import replace
 
 from benchmarks import entry_cost
+from benchmarks.peak_memory import read_anonymous_bytes
 from ruvera.election.identity import save_identity
 from ruvera.election.roll import Roll
 from ruvera.election.verified_roll import ROLL_DIGEST_FILE
@@ -53,12 +53,6 @@ def build_directories(
     payloads = entry_cost.generate_payloads(ledger, cluster_count, 5 * ROUND_SIZE)
     _, state = uvloop.run(entry_cost.follow_ledger(ledger, directory, payloads, ROUND_SIZE))
     return election, state.ballot_count
-
-
-def read_anonymous_bytes(process_id: int) -> int:
-    """Return the resident memory of `process_id`, without mapped files."""
-    status = Path(f"/proc/{process_id}/status").read_text()
-    return 1024 * int(re.findall(r"RssAnon:\s+(\d+)", status)[0])
 
 
 def read_cpu_time_s(process_id: int) -> float:

@@ -94,13 +94,14 @@ def attest_subtotal(
     prefix_digest: bytes,
     wall_time_s: int = 0,
     completion: bytes = b"",
+    holders: tuple[int, ...] = (),
 ) -> SubtotalCommitted:
-    """Return the entry that commits `subtotal`, attested and held by the first servers."""
+    """Return the entry that commits `subtotal`. By default, `holders` are the first servers."""
     manifest = election.manifest
     digests = (entries.compute_completion_digest(completion), prefix_digest)
     digest = entries.compute_subtotal_digest(manifest.digest, subtotal, *digests)
-    attestations = sign_as_servers(election, digest, range(compute_attester_count(manifest)))
-    holders = tuple(range(compute_holder_count(manifest)))
+    holders = holders or tuple(range(compute_holder_count(manifest)))
+    attestations = sign_as_servers(election, digest, holders[: compute_attester_count(manifest)])
     return SubtotalCommitted(subtotal, holders, attestations, wall_time_s, *digests)
 
 
@@ -290,13 +291,17 @@ class LedgerBuilder:
         return self.attest_subtotal(subtotal, wall_time_s)
 
     def attest_subtotal(
-        self, subtotal: Subtotal, wall_time_s: int = 0, completion: bytes = b""
+        self,
+        subtotal: Subtotal,
+        wall_time_s: int = 0,
+        completion: bytes = b"",
+        holders: tuple[int, ...] = (),
     ) -> SubtotalCommitted:
         """Attest `subtotal` under the prefix of its set or cluster, or else the current one."""
         prefix = self.state.open_clusters.get(subtotal.cluster_id, self.state)
         prefix = self.state.deposits.open_sets.get(subtotal.cluster_id, prefix)
         return attest_subtotal(
-            self.election, subtotal, prefix.prefix_digest, wall_time_s, completion
+            self.election, subtotal, prefix.prefix_digest, wall_time_s, completion, holders
         )
 
     def count_ballots(

@@ -1,34 +1,43 @@
-"""Copies the evidence of each committed subtotal to a mirror."""
+"""Copies the evidence of each committed subtotal to a mirror.
+
+Among hundreds of servers, each holds few of the latest subtotals, and a request costs more than its
+content. So requests have a minimum interval, and each asks the holder with the most to send. The
+faster subtotals commit, the more each request carries.
+"""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Container
 from contextlib import suppress
 from functools import partial
 from random import Random
 
 from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.api.mirror_messages import MAX_EVIDENCE_BATCH_COUNT, ClusterEvidence
-from ruvera.client.failover import UnreachableError
-from ruvera.election.entries import SubtotalCommitted, decode_entry
+from ruvera.client.failover import HEDGE_DELAY_S, UnreachableError
+from ruvera.election.limits import compute_holder_count
 from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.errors import VerificationError
+from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.protocol.evidence import has_committed_digests
 from ruvera.protocol.evidence_table import build_evidence_writes
 from ruvera.runtime import Storage
+from ruvera.trustee.holder_groups import Entries, HolderGroups
 from ruvera.trustee.ledger_copy import LedgerCopy, wait_for_callback
 from ruvera.trustee.network import MirrorNetwork, ServerRotation
 
-WORKER_COUNT = 4
-# After this time, a batch no longer delays newer evidence, and is retried without a timeout.
+MAX_REQUEST_COUNT = 16
+MIN_REQUEST_INTERVAL_S = 0.01
+# After this time or its holders' answers, a group no longer delays newer evidence. It is retried on
+# all servers, without a timeout.
 FIRST_ATTEMPT_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 5.0
 
-# By ledger index.
-_Entries = dict[int, SubtotalCommitted]
-
 
 class EvidenceCopy:
-    """Checks every stored copy after a start, so a corrupt one is replaced too."""
+    """Checks every stored copy after a start, so a corrupt one is replaced too.
+
+    It starts no request while `is_ledger_behind()`, since they would share the link and the CPU.
+    """
 
     def __init__(
         self,
@@ -37,18 +46,29 @@ class EvidenceCopy:
         storage: Storage,
         network: MirrorNetwork,
         rng: Random,
+        reachable_names: Container[str],
+        is_ledger_behind: Callable[[], bool],
     ) -> None:
         self._manifest = manifest
         self._ledger = ledger
         self._storage = storage
         self._network = network
+        self._reachable_names = reachable_names
+        self._is_ledger_behind = is_ledger_behind
         self._rotation = ServerRotation(manifest, rng)
         self._server_indexes = {item.name: index for index, item in enumerate(manifest.servers)}
+        self._holder_count = compute_holder_count(manifest)
+        # With this many subtotals in a HolderGroups, the average server holds half a batch.
+        sharing_count = manifest.server_count // (2 * self._holder_count)
+        self._max_grouped_count = MAX_EVIDENCE_BATCH_COUNT * max(1, sharing_count)
         self._missing_indexes: set[int] = set()
-        # The newest evidence has the fewest copies, so it is fetched first.
-        self._new_indexes = asyncio.LifoQueue[int]()
+        # A stack: the newest evidence has the fewest copies, so it is fetched first.
+        self._new_indexes: list[int] = []
         self._failed_indexes: list[int] = []
         self._subtotal_count = 0
+        self._request_limit = ConcurrencyLimit(MAX_REQUEST_COUNT)
+        self._request_count = 0
+        self._state_changed = asyncio.Event()
 
     def count_missing_subtotals(self) -> int:
         """Return for how many subtotals the evidence is not yet known to be durable."""
@@ -57,87 +77,117 @@ class EvidenceCopy:
 
     def add_new_subtotals(self) -> None:
         """Queue the subtotals that have been committed since the last call."""
-        indexes = self._ledger.state.subtotal_indexes
-        for index in indexes[self._subtotal_count :]:
-            self._missing_indexes.add(index)
-            self._new_indexes.put_nowait(index)
-        self._subtotal_count = len(indexes)
+        indexes = list(self._ledger.state.subtotal_indexes[self._subtotal_count :])
+        self._missing_indexes.update(indexes)
+        self._new_indexes += indexes
+        self._subtotal_count += len(indexes)
+        self._state_changed.set()
 
     async def fetch_forever(self) -> None:
         """Fetch the queued evidence until cancelled."""
+        groups = HolderGroups()
         async with asyncio.TaskGroup() as tasks:
-            for _ in range(WORKER_COUNT):
-                tasks.create_task(self._fetch_new_batches())
-            tasks.create_task(self._retry_failed_batches())
+            tasks.create_task(self._retry_failed_subtotals())
+            while True:
+                self._state_changed.clear()
+                await self._wait_for_ledger()
+                has_read_entries = self._read_missing_entries(self._new_indexes, groups)
+                if groups and self._request_count < self._request_limit.count:
+                    self._request_count += 1
+                    tasks.create_task(self._fetch_new_group(groups, *self._pop_group(groups)))
+                    await asyncio.sleep(MIN_REQUEST_INTERVAL_S)
+                else:
+                    await (asyncio.sleep(0) if has_read_entries else self._state_changed.wait())
 
-    async def _fetch_new_batches(self) -> None:
-        queue = self._new_indexes
-        while True:
-            indexes = [await queue.get()]
-            further_count = min(queue.qsize(), MAX_EVIDENCE_BATCH_COUNT - 1)
-            indexes += [queue.get_nowait() for _ in range(further_count)]
-            await self._fetch_batch(indexes, FIRST_ATTEMPT_TIMEOUT_S)
+    async def _fetch_new_group(
+        self, groups: HolderGroups, sources: list[ServerInfo], entries: Entries
+    ) -> None:
+        loop = asyncio.get_running_loop()
+        # One hedge shows a failed server, and not yet a congested link.
+        due_s = loop.time() + 2 * HEDGE_DELAY_S
+        sources = sources[: self._holder_count]
+        await self._fetch_group(groups, sources, entries, FIRST_ATTEMPT_TIMEOUT_S)
+        self._request_limit.record_download(loop.time() <= due_s)
+        self._request_count -= 1
+        self._state_changed.set()
 
-    async def _retry_failed_batches(self) -> None:
+    async def _retry_failed_subtotals(self) -> None:
+        groups = HolderGroups()
         while True:
             await asyncio.sleep(RETRY_DELAY_S)
             indexes, self._failed_indexes = self._failed_indexes, []
-            for start in range(0, len(indexes), MAX_EVIDENCE_BATCH_COUNT):
-                await self._fetch_batch(indexes[start : start + MAX_EVIDENCE_BATCH_COUNT], None)
+            while indexes or groups:
+                await self._wait_for_ledger()
+                if self._read_missing_entries(indexes, groups):
+                    await asyncio.sleep(0)
+                    continue
+                async with asyncio.TaskGroup() as tasks:
+                    for _ in range(self._request_limit.count):
+                        if groups:
+                            tasks.create_task(self._fetch_group(groups, *self._pop_group(groups)))
 
-    async def _fetch_batch(self, indexes: list[int], timeout_s: float | None) -> None:
-        entries = {index: self._read_entry(index) for index in indexes}
-        for index in indexes:
-            if read_subtotal_evidence(self._storage, entries[index]) is not None:
+    async def _wait_for_ledger(self) -> None:
+        while self._is_ledger_behind():
+            await asyncio.sleep(MIN_REQUEST_INTERVAL_S)
+
+    def _read_missing_entries(self, indexes: list[int], groups: HolderGroups) -> bool:
+        """Pop up to one batch of `indexes` into `groups`. Return False if none fits."""
+        count = min(len(indexes), MAX_EVIDENCE_BATCH_COUNT, self._max_grouped_count - len(groups))
+        for _ in range(count):
+            entry = self._ledger.read_subtotal_entry(index := indexes.pop())
+            if read_subtotal_evidence(self._storage, entry) is None:
+                groups.add_entries({index: entry})
+            else:
                 self._missing_indexes.remove(index)
-                del entries[index]
-        await asyncio.sleep(0)
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as tasks:
-                for sources, group in self._group_by_holder(dict(entries)):
-                    tasks.create_task(self._fetch_group(sources, group))
-        self._failed_indexes += filter(self._missing_indexes.__contains__, entries)
+        return count > 0
 
-    def _group_by_holder(self, entries: _Entries) -> Iterator[tuple[list[ServerInfo], _Entries]]:
-        """Move `entries` into groups that the first of their sources holds.
+    def _pop_group(self, groups: HolderGroups) -> tuple[list[ServerInfo], Entries]:
+        """Return all servers in the order in which to ask them, and a group that the first has."""
+        names = {self._manifest.servers[i].name for i in groups.get_first_entry().holders}
+        names = {name for name in names if name in self._reachable_names} or names
+        sources = self._rotation.list_servers(names)
+        sources[: len(names)] = sorted(
+            sources[: len(names)],
+            key=lambda item: (item.name in names) * -groups.count_entries(self._get_index(item)),
+        )
+        return sources, groups.pop_group(self._get_index(sources[0]))
 
-        Among hundreds of servers, each holds so few of a batch that they must be asked at once.
-        """
-        while entries:
-            sources, first_index = self._list_sources(entries), next(iter(entries))
-            holder = self._server_indexes[sources[0].name]
-            indexes = [i for i in entries if i == first_index or holder in entries[i].holders]
-            yield sources, {index: entries.pop(index) for index in indexes}
+    def _get_index(self, server: ServerInfo) -> int:
+        return self._server_indexes[server.name]
 
-    async def _fetch_group(self, sources: list[ServerInfo], entries: _Entries) -> None:
-        """Ask one server after another for what is still missing of `entries`."""
-        with suppress(UnreachableError):
-            while entries:
-                request = partial(self._fetch_evidence, dict(entries))
-                _, items = await self._rotation.run_request(sources, request)
-                writes = [
-                    write
-                    for item in items.values()
-                    for write in build_evidence_writes(item.cluster_id, item.draft, item.completion)
-                ]
-                await wait_for_callback(partial(self._storage.write, writes))
-                for index in items:
-                    self._missing_indexes.remove(index)
-                    del entries[index]
-                sources = self._list_sources(entries) if entries else []
+    async def _fetch_group(
+        self,
+        groups: HolderGroups,
+        sources: list[ServerInfo],
+        entries: Entries,
+        timeout_s: float | None = None,
+    ) -> None:
+        """Ask `sources` in turn until one sends the first of `entries`. Requeue what remains."""
+        first_index = next(iter(entries))
+        with suppress(TimeoutError, UnreachableError):
+            async with asyncio.timeout(timeout_s):
+                while first_index in entries:
+                    request = partial(self._fetch_evidence, dict(entries))
+                    server, items = await self._rotation.run_request(sources, request)
+                    await self._store_evidence(items)
+                    entries = {index: entries[index] for index in entries if index not in items}
+                    sources = [item for item in sources if item is not server]
+        if first_index in entries:
+            self._failed_indexes += entries
+        else:
+            groups.add_entries(entries)
 
-    def _read_entry(self, index: int) -> SubtotalCommitted:
-        (record,) = self._ledger.log.read_records(index, index + 1)
-        if not isinstance(entry := decode_entry(record.payload), SubtotalCommitted):
-            raise InvariantError(f"ledger entry {index} is not a subtotal")
-        return entry
-
-    def _list_sources(self, entries: _Entries) -> list[ServerInfo]:
-        holders = next(iter(entries.values())).holders
-        return self._rotation.list_servers({self._manifest.servers[i].name for i in holders})
+    async def _store_evidence(self, items: dict[int, ClusterEvidence]) -> None:
+        writes = [
+            write
+            for item in items.values()
+            for write in build_evidence_writes(item.cluster_id, item.draft, item.completion)
+        ]
+        await wait_for_callback(partial(self._storage.write, writes))
+        self._missing_indexes.difference_update(items)
 
     async def _fetch_evidence(
-        self, entries: _Entries, server: ServerInfo
+        self, entries: Entries, server: ServerInfo
     ) -> dict[int, ClusterEvidence] | None:
         """Return the verified copies of `server` by ledger index, or None if it has none."""
         indexes = {entry.subtotal.cluster_id: index for index, entry in entries.items()}

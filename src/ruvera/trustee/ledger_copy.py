@@ -13,9 +13,9 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.mirror_slices import LedgerSlice, find_new_checkpoint, get_history
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint
-from ruvera.election.entries import Entry, Verdict
+from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError, VerificationError
+from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import Put, Storage, Table
@@ -83,6 +83,13 @@ class LedgerCopy:
     def history(self) -> frozenset[bytes]:
         """The committed Recovered entries."""
         return get_history(prove_commit(self.log, holder=0))
+
+    def read_subtotal_entry(self, index: int) -> SubtotalCommitted:
+        """Return the entry at `index`, which must be one of `state.subtotal_indexes`."""
+        (record,) = self.log.read_records(index, index + 1)
+        if not isinstance(entry := decode_entry(record.payload), SubtotalCommitted):
+            raise InvariantError(f"ledger entry {index} is not a subtotal")
+        return entry
 
     async def load_log(self) -> None:
         """Replay the stored entries, or raise CorruptLedgerError."""

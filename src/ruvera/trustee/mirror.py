@@ -122,8 +122,16 @@ class Mirror:
         self.ledger = ledger = LedgerCopy(manifest, storage, rng)
         await ledger.load_log()
         self._follower = LedgerFollower(manifest, ledger, network, rng, self._handle_commit)
-        self._evidence = EvidenceCopy(manifest, ledger, storage, network, rng)
         self._repair = ServerRepair(manifest, ledger, storage, network)
+        self._evidence = EvidenceCopy(
+            manifest,
+            ledger,
+            storage,
+            network,
+            rng,
+            self._repair.reachable_servers,
+            lambda: self._follower.is_catching_up and self._follower.failure is None,
+        )
         self._evidence.add_new_subtotals()
         self.is_loaded = True
         for listener in self._listeners:
