@@ -10,6 +10,8 @@ from ruvera.election import entries
 from ruvera.election import trustee_key_entries as key_entries
 from ruvera.ledger.rules.keys import create_opening_entry
 from ruvera.ledger.rules.trustee_key import compute_state_endorsement_digest
+from ruvera.trustee.evidence_verifier import BatchRunner
+from ruvera.trustee.verification_workers import create_batch_function
 from tests.support.elections import TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder, add_statements
 
@@ -121,3 +123,13 @@ def create_opening_proofs(ledger):
         branch.certify_entry(add_statements(ledger.election, entry))
         proofs[name] = branch.prove_entry(len(branch.log) - 1)
     return proofs
+
+
+def create_inline_runner(manifest, election_directory, key_directory):
+    """Return a BatchRunner that starts no process, so that it works in virtual time."""
+    function = create_batch_function(manifest, election_directory, key_directory)
+
+    async def run_batch(batch):
+        return function(batch)
+
+    return BatchRunner(run_batch, 2)

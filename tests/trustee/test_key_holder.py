@@ -37,7 +37,7 @@ from tests.support.decisions import (
 )
 from tests.support.ledgers import add_statements, corrupt_key_share
 from tests.support.records import create_evidence
-from tests.support.trustee_key import KeyLedgerBuilder, create_key_election
+from tests.support.trustee_key import KeyLedgerBuilder, create_inline_runner, create_key_election
 from tests.trustee.scripted_servers import ScriptedServers
 
 SETTLE_S = 8
@@ -86,12 +86,21 @@ class KeyTrustee(SimulatedMirror):
         super().__init__(world, servers.manifest)
         self.network = servers
         self.wall_time_s = CLOSES_AT_S + GRACE_S
+        self.verified_indexes = []
         self._directory = directory
         self._keys, self._backup = directory / f"keys-{index}", directory / f"backup-{index}"
         self.record_file = KeyRecordFile(servers.manifest, self._keys)
 
     def _create_service(self, storage, rng):
-        environment = KeyEnvironment(self.record_file, self._directory, lambda: self.wall_time_s)
+        runner = create_inline_runner(self._manifest, self._directory, self._keys)
+
+        async def run_batch(batch):
+            self.verified_indexes += [item.ledger_index for item, _ in batch]
+            return await runner.run_batch(batch)
+
+        environment = KeyEnvironment(
+            self.record_file, runner._replace(run_batch=run_batch), lambda: self.wall_time_s
+        )
         roll, identity = self.network.election.roll, load_trustee_keys(self._keys)
         self.trustee = Trustee(
             self._manifest, roll, identity, storage, self.network, rng, environment
@@ -320,6 +329,65 @@ def test_subtotal_with_the_ciphertexts_of_another_is_refused(opened):
     opened.close_election()
     assert opened.list_steps() == [KeyStep.REFUSED] * 4
     assert "differ in ciphertexts" in opened.trustees[0].describe_status()
+
+
+def test_evidence_is_verified_once_while_voting_is_open(opened):
+    trustee = opened.trustees[0]
+    opened.count_clusters()
+    opened.run_trustees()
+    assert trustee.verified_indexes == list(opened.ledger.state.subtotal_indexes)
+    trustee.crash()
+    trustee.start()
+    opened.servers.commit_cluster(*opened.servers.create_cluster(range(20, 30), 1))
+    opened.close_election()
+    assert trustee.verified_indexes == list(opened.ledger.state.subtotal_indexes)
+    assert "30 ballots of 40 members. Waiting for you" in trustee.describe_status()
+
+
+def commit_forged_subtotal(servers):
+    target, _ = servers.create_cluster(range(10), 3)
+    subtotal, evidence = servers.create_cluster(range(20, 30), 5)
+    servers.commit_cluster(replace(subtotal, ciphertexts=target.ciphertexts), evidence)
+
+
+def test_forged_subtotal_is_reported_before_the_close_and_after_a_restart(opened):
+    opened.count_clusters()
+    commit_forged_subtotal(opened.servers)
+    opened.run_trustees()
+    assert opened.list_steps() == [KeyStep.REFUSED] * 4
+    opened.trustees[0].crash()
+    opened.trustees[0].start()
+    opened.close_election()
+    assert opened.list_steps() == [KeyStep.REFUSED] * 4
+
+
+def test_progress_on_a_dropped_branch_verifies_nothing_after_a_recovery(opened):
+    fork = opened.fork_servers(opened.count_clusters())
+    opened.servers.commit_cluster(*opened.servers.create_cluster(range(20, 30), 1))
+    opened.run_trustees()
+    for trustee in opened.trustees:
+        trustee.crash()
+    assert fork.ledger.append_recovery(range(fork.manifest.quorum)).is_accepted
+    assert fork.ledger.resume_voting().is_accepted
+    commit_forged_subtotal(fork)
+    fork.commit_cluster(*fork.create_cluster(range(10, 20), 1))
+    opened.servers.ledger = fork.ledger
+    for trustee in opened.trustees:
+        trustee.start()
+    opened.run_trustees()
+    assert opened.list_steps() == [KeyStep.REFUSED] * 4
+    assert "differ in ciphertexts" in opened.trustees[0].describe_status()
+
+
+def test_progress_in_the_data_directory_of_another_trustee_is_ignored(opened):
+    opened.count_clusters()
+    opened.run_trustees()
+    trustee = opened.trustees[0]
+    trustee.crash()
+    trustee.host.restore_disk(opened.trustees[1].host.disk.create_snapshot())
+    trustee.start()
+    opened.run_trustees()
+    assert trustee.verified_indexes == 2 * list(opened.ledger.state.subtotal_indexes)
 
 
 def test_ballot_of_a_replaced_code_is_refused(opened):

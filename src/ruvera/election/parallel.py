@@ -45,19 +45,11 @@ def map_in_processes(
     if process_count <= 1:
         yield from map(function, tasks)
         return
-    # Callers may run threads or an event loop, which makes fork unsafe. Python's resource tracker
-    # starts here and inherits the mask; without it, SIGHUP would end the tracker first.
-    with _block_interrupts():
-        executor = ProcessPoolExecutor(
-            process_count, multiprocessing.get_context("spawn"), _initialize_worker
-        )
+    executor = create_executor(process_count)
     pending: deque[Future[ResultT]] = deque()
     try:
         for task in tasks:
-            # Workers inherit the mask. One that Ctrl-C interrupts inside a queue read corrupts
-            # the queue and deadlocks the shutdown.
-            with _block_interrupts():
-                pending.append(executor.submit(function, task))
+            pending.append(submit_task(executor, function, task))
             if len(pending) >= process_count * _PENDING_TASKS_PER_PROCESS:
                 yield _wait_for_result(pending.popleft())
         while pending:
@@ -67,8 +59,35 @@ def map_in_processes(
             "a worker process was killed, possibly for lack of memory; repeat the command"
         ) from error
     finally:
-        with _block_interrupts():
-            executor.shutdown(cancel_futures=True)
+        shut_down_executor(executor)
+
+
+def create_executor(
+    process_count: int, initializer: Callable[[], object] | None = None
+) -> ProcessPoolExecutor:
+    """Return a pool whose workers ignore the terminal's signals, and exit with this process."""
+    # Callers may run threads or an event loop, which makes fork unsafe. Python's resource tracker
+    # starts here and inherits the mask; without it, SIGHUP would end the tracker first.
+    with _block_interrupts():
+        return ProcessPoolExecutor(
+            process_count, multiprocessing.get_context("spawn"), _initialize_worker, (initializer,)
+        )
+
+
+def submit_task(
+    executor: ProcessPoolExecutor, function: Callable[[TaskT], ResultT], task: TaskT
+) -> Future[ResultT]:
+    """Start `function(task)` in the `executor` from `create_executor`."""
+    # Workers inherit the mask. One that Ctrl-C interrupts inside a queue read corrupts the queue
+    # and deadlocks the shutdown.
+    with _block_interrupts():
+        return executor.submit(function, task)
+
+
+def shut_down_executor(executor: ProcessPoolExecutor) -> None:
+    """Cancel the waiting tasks of `executor`, and wait for the running ones."""
+    with _block_interrupts():
+        executor.shutdown(cancel_futures=True)
 
 
 def _wait_for_result(future: Future[ResultT]) -> ResultT:
@@ -86,10 +105,12 @@ def _block_interrupts() -> Iterator[None]:
         signal.pthread_sigmask(signal.SIG_SETMASK, previous_mask)
 
 
-def _initialize_worker() -> None:
+def _initialize_worker(initializer: Callable[[], object] | None) -> None:
     # A task keeps thousands of objects alive, which the default threshold would scan repeatedly.
     gc.set_threshold(100_000)
     _start_parent_monitor()
+    if initializer is not None:
+        initializer()
 
 
 def _start_parent_monitor() -> None:

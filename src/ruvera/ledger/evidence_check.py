@@ -10,7 +10,7 @@ from ruvera.crypto.group import Point
 from ruvera.election.amendments import Amended, AmendmentLog
 from ruvera.election.electorate import Electorate
 from ruvera.election.entries import SubtotalCommitted
-from ruvera.election.manifest import decode_manifest, encode_manifest
+from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.parallel import map_in_processes
 from ruvera.election.roll import Roll
 from ruvera.errors import VerificationError
@@ -38,6 +38,10 @@ class SubtotalEvidence(NamedTuple):
     evidence: bytes
 
 
+# Each subtotal with the amendments of its voters.
+EvidenceBatch = list[tuple[SubtotalEvidence, list[Amended]]]
+
+
 def verify_all_evidence(
     log: AmendmentLog, roll_path: Path, items: Iterator[SubtotalEvidence], ballot_count: int
 ) -> Generator[int, None, None]:
@@ -46,14 +50,15 @@ def verify_all_evidence(
     `ballot_count`, an estimate of the total, determines the number of processes.
     When `items` yields a subtotal, `log` must hold exactly the amendments that precede it.
     """
-    batches = _generate_batches(log, items)
-    verify_batch = partial(_verify_batch, encode_manifest(log.manifest), roll_path)
-    return map_in_processes(verify_batch, batches, ballot_count // MIN_BALLOTS_PER_PROCESS)
+    batches = generate_batches(log, items)
+    function = partial(_load_and_verify_batch, encode_manifest(log.manifest), roll_path)
+    return map_in_processes(function, batches, ballot_count // MIN_BALLOTS_PER_PROCESS)
 
 
-def _generate_batches(
+def generate_batches(
     log: AmendmentLog, items: Iterator[SubtotalEvidence]
-) -> Iterator[list[tuple[SubtotalEvidence, list[Amended]]]]:
+) -> Iterator[EvidenceBatch]:
+    """Split `items` into the tasks of worker processes, without reading ahead."""
     batch, byte_count = [], 0
     for item in items:
         batch.append((item, _select_amendments(log, item)))
@@ -78,10 +83,12 @@ def _select_amendments(log: AmendmentLog, item: SubtotalEvidence) -> list[Amende
     return [amendments[sequence] for sequence in sorted(amendments)]
 
 
-def _verify_batch(
-    manifest_data: bytes, roll_path: Path, batch: list[tuple[SubtotalEvidence, list[Amended]]]
-) -> int:
-    manifest, roll = _decode_manifest_cached(manifest_data), Roll.open(roll_path)
+def _load_and_verify_batch(manifest_data: bytes, roll_path: Path, batch: EvidenceBatch) -> int:
+    return verify_batch(_decode_manifest_cached(manifest_data), Roll.open(roll_path), batch)
+
+
+def verify_batch(manifest: Manifest, roll: Roll, batch: EvidenceBatch) -> int:
+    """Return the ballot count of `batch`, or raise VerificationError for its first invalid item."""
     for item, amendments in batch:
         electorate = Electorate(roll, AmendmentLog(manifest, amendments))
         with _name_invalid_evidence(item):

@@ -6,34 +6,25 @@ only code that applies it to a ciphertext, and it takes none but the total of th
 """
 
 import asyncio
-from bisect import bisect
-from collections.abc import Callable, Iterator
-from contextlib import closing
-from pathlib import Path
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.crypto import threshold
 from ruvera.crypto.group import Point
 from ruvera.election import trustee_key_entries as key_entries
-from ruvera.election.amendments import AmendmentLog
-from ruvera.election.entries import SubtotalCommitted, decode_entry
-from ruvera.election.roll import Roll, verify_roll_file
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.errors import VerificationError
 from ruvera.ledger.awaited_trustees import list_awaited_key_trustees
-from ruvera.ledger.evidence_check import SubtotalEvidence, verify_all_evidence
 from ruvera.ledger.rules.trustee_key import compute_state_endorsement_digest
 from ruvera.ledger.state import ElectionState, Phase
-from ruvera.protocol.evidence import encode_evidence
 from ruvera.text.count_format import format_count
 from ruvera.text.time_format import format_time, load_time_zone
 from ruvera.trustee.context import TrusteeContext
+from ruvera.trustee.evidence_verifier import BatchRunner, EvidenceVerifier
 from ruvera.trustee.key_record import KeyRecordFile
 from ruvera.trustee.key_status import KeyStatus, KeyStep, build_turnout_report, describe_turnout
-from ruvera.trustee.ledger_copy import LedgerCopy
 from ruvera.trustee.mirror import Mirror
 from ruvera.trustee.network import ServerRotation
 from ruvera.trustee.submitter import INITIAL_RETRY_DELAY_S, submit_entry
@@ -42,10 +33,10 @@ POLL_INTERVAL_S = 0.25
 
 
 class KeyEnvironment(NamedTuple):
-    """`roll_path` is the election directory. `get_wall_time_s` is the trustee's own clock."""
+    """`get_wall_time_s` is the trustee's own clock."""
 
     record_file: KeyRecordFile
-    roll_path: Path
+    batch_runner: BatchRunner
     get_wall_time_s: Callable[[], float]
 
 
@@ -63,8 +54,6 @@ class KeyHolder:
             context.manifest.digest, context.index
         )
         self._status = KeyStatus(KeyStep.GENERATING)
-        # By closing root: why its record is invalid, or None if it is valid.
-        self._record_errors: dict[bytes, str | None] = {}
 
     def get_status(self) -> KeyStatus:
         """Return the current step. The mirror must be loaded."""
@@ -73,30 +62,40 @@ class KeyHolder:
 
     async def run_forever(self) -> None:
         """Submit this trustee's next entry until the ledger has it, until cancelled."""
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if not self._mirror.is_current:
-                continue
-            try:
-                entry = await self._create_next_entry(self._mirror.ledger)
-            except VerificationError as error:
-                self._status = KeyStatus(KeyStep.REFUSED, str(error))
-                continue
-            if entry is not None:
-                await submit_entry(self._context, self._rotation, entry)
-                await asyncio.sleep(INITIAL_RETRY_DELAY_S - POLL_INTERVAL_S)
+        verifier, runner = None, self._environment.batch_runner
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if not self._mirror.is_current:
+                    continue
+                if verifier is None or verifier.ledger is not self._mirror.ledger:
+                    verifier = EvidenceVerifier(self._context, self._mirror, runner)
+                    tasks.create_task(verifier.verify_forever())
+                await self._submit_next_entry(verifier)
 
-    async def _create_next_entry(self, ledger: LedgerCopy) -> TrusteeKeyEntry | None:
-        state = ledger.state
+    async def _submit_next_entry(self, verifier: EvidenceVerifier) -> None:
+        try:
+            entry = self._create_next_entry(verifier)
+        except VerificationError as error:
+            self._status = KeyStatus(KeyStep.REFUSED, str(error))
+            return
+        if entry is not None:
+            await submit_entry(self._context, self._rotation, entry)
+            await asyncio.sleep(INITIAL_RETRY_DELAY_S - POLL_INTERVAL_S)
+
+    def _create_next_entry(self, verifier: EvidenceVerifier) -> TrusteeKeyEntry | None:
+        state = verifier.ledger.state
         if state.phase is Phase.KEY_GENERATION:
             return self._create_generation_entry(state)
+        if verifier.error is not None:
+            raise VerificationError(verifier.error)
         if state.phase is not Phase.CLOSED:
             self._status = KeyStatus(KeyStep.AWAITING_CLOSE)
             return None
         root = state.compute_closing_root()
         confirmed_root = self._environment.record_file.read_durable_root()
         if confirmed_root is None:
-            await self._prepare_confirmation(ledger, root)
+            self._prepare_confirmation(verifier)
             return None
         if confirmed_root != root.hex():
             raise VerificationError(
@@ -161,9 +160,9 @@ class KeyHolder:
                 f"the key share from trustee {', '.join(names)} is invalid"
             ) from error
 
-    async def _prepare_confirmation(self, ledger: LedgerCopy, root: bytes) -> None:
-        """Offer `root` to the holder once the grace has ended and its record is verified."""
-        state = ledger.state
+    def _prepare_confirmation(self, verifier: EvidenceVerifier) -> None:
+        """Offer the total to the holder once the grace has ended and its record is verified."""
+        state = verifier.ledger.state
         deadline_s = state.compute_grace_end_s()
         if self._environment.get_wall_time_s() < deadline_s:
             deadline = format_time(deadline_s, load_time_zone(state.manifest.time_zone))
@@ -171,58 +170,11 @@ class KeyHolder:
         elif missing_count := self._mirror.get_status().missing_evidence_count:
             subtotals = format_count(missing_count, "subtotal")
             self._status = KeyStatus(KeyStep.AWAITING_EVIDENCE, subtotals)
-        elif root not in self._record_errors:
-            try:
-                if await self._verify_evidence(ledger):
-                    self._record_errors[root] = None
-            except VerificationError as error:
-                self._record_errors[root] = str(error)
-        elif (record_error := self._record_errors[root]) is not None:
-            raise VerificationError(record_error)
+        elif not verifier.is_complete:
+            progress = f"{verifier.ballot_count:,} of {format_count(state.ballot_count, 'ballot')}"
+            self._status = KeyStatus(KeyStep.VERIFYING, progress)
         else:
             report = build_turnout_report(state, self._mirror.get_status().dropped_entry_count)
             self._status = KeyStatus(
                 KeyStep.AWAITING_CONFIRMATION, describe_turnout(report), report
             )
-
-    async def _verify_evidence(self, ledger: LedgerCopy) -> bool:
-        """Verify every subtotal. Return False if a recovery replaces `ledger` meanwhile."""
-        ballot_count, verified_count = ledger.state.ballot_count, 0
-        manifest, roll_path = self._context.manifest, self._environment.roll_path
-        # The worker processes map the file again, and it may have changed since the start.
-        verify_roll_file(manifest, Roll.open(roll_path), roll_path)
-        amendments = AmendmentLog(manifest)
-        items = self._iterate_evidence(ledger, amendments)
-        batches = verify_all_evidence(amendments, roll_path, items, ballot_count)
-        with closing(batches):
-            for batch_ballot_count in batches:
-                verified_count += batch_ballot_count
-                progress = f"{verified_count:,} of {format_count(ballot_count, 'ballot')}"
-                self._status = KeyStatus(KeyStep.VERIFYING, progress)
-                await asyncio.sleep(0)
-                # A mirror is not current while it drops entries.
-                while not self._mirror.is_current:
-                    await asyncio.sleep(POLL_INTERVAL_S)
-                if self._mirror.ledger is not ledger:
-                    return False
-        return True
-
-    def _iterate_evidence(
-        self, ledger: LedgerCopy, amendments: AmendmentLog
-    ) -> Iterator[SubtotalEvidence]:
-        """Yield each subtotal, after appending the amendments that precede it to `amendments`."""
-        state = ledger.state
-        for index in state.subtotal_indexes:
-            amendment_count = bisect(state.amendment_indexes, index)
-            for amendment in state.amendments.entries[len(amendments.entries) : amendment_count]:
-                amendments.append(amendment)
-            (record,) = ledger.log.read_records(index, index + 1)
-            entry = decode_entry(record.payload)
-            if not isinstance(entry, SubtotalCommitted) or state.election_key is None:
-                raise InvariantError(f"ledger entry {index} is not a subtotal")
-            if (parts := read_subtotal_evidence(self._context.storage, entry)) is None:
-                raise VerificationError(
-                    f"the stored evidence of ledger entry {index} is corrupt; restart this program"
-                )
-            evidence = encode_evidence(parts.draft, parts.completion)
-            yield SubtotalEvidence(index, state.election_key.encode(), entry, evidence)

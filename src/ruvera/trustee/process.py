@@ -5,7 +5,14 @@ import logging
 import signal
 import time
 from collections.abc import Callable
-from contextlib import AbstractAsyncContextManager, AbstractContextManager, AsyncExitStack, suppress
+from contextlib import (
+    AbstractAsyncContextManager,
+    AbstractContextManager,
+    AsyncExitStack,
+    ExitStack,
+    closing,
+    suppress,
+)
 from pathlib import Path
 from random import SystemRandom
 from typing import Protocol, TypeVar
@@ -15,9 +22,11 @@ import msgspec
 from ruvera.api.trustee_messages import create_token
 from ruvera.election.files import encode_json_document, read_bounded_file, replace_file
 from ruvera.election.manifest import Manifest
+from ruvera.election.parallel import get_core_count
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.runtime import Storage
+from ruvera.trustee.evidence_verifier import BatchRunner
 from ruvera.trustee.http_network import HttpNetwork, open_http_network
 from ruvera.trustee.key_holder import KeyEnvironment
 from ruvera.trustee.key_record import KeyRecordFile
@@ -25,6 +34,7 @@ from ruvera.trustee.key_status import TurnoutReport
 from ruvera.trustee.keys import find_trustee_index, load_trustee_keys
 from ruvera.trustee.status import TrusteeStatus, describe_trustee_status
 from ruvera.trustee.trustee import Trustee
+from ruvera.trustee.verification_workers import VerificationWorkers, create_batch_function
 
 STATUS_FILE = "status.json"
 STATUS_INTERVAL_S = 1.0
@@ -107,22 +117,26 @@ def run_trustee_process(
         server.name: create_token(manifest, server, index, identity.signing_key)
         for server in manifest.servers
     }
-    key_environment = None
+    key_environment, resources = None, ExitStack()
     if manifest.has_trustee_key:
         record_file = KeyRecordFile(manifest, key_directory)
-        key_environment = KeyEnvironment(record_file, election_directory, time.time)
+        function = create_batch_function(manifest, election_directory, key_directory)
+        workers = resources.enter_context(closing(VerificationWorkers(function, get_core_count())))
+        runner = BatchRunner(workers.run_batch, 2 * get_core_count())
+        key_environment = KeyEnvironment(record_file, runner, time.time)
     name = manifest.trustees[index].name
     print_line(f"Trustee {name}. Manifest fingerprint: {manifest.digest.hex()}")
-    run_service(
-        storage_context,
-        open_http_network(manifest, tokens, network_class),
-        lambda storage, network: Trustee(
-            manifest, roll, identity, storage, network, SystemRandom(), key_environment
-        ),
-        data_directory,
-        lambda status: describe_trustee_status(status, manifest),
-        print_line,
-    )
+    with resources:
+        run_service(
+            storage_context,
+            open_http_network(manifest, tokens, network_class),
+            lambda storage, network: Trustee(
+                manifest, roll, identity, storage, network, SystemRandom(), key_environment
+            ),
+            data_directory,
+            lambda status: describe_trustee_status(status, manifest),
+            print_line,
+        )
 
 
 def read_turnout_report(manifest: Manifest, data_directory: Path) -> TurnoutReport:

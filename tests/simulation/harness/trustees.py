@@ -10,6 +10,7 @@ from ruvera.trustee.key_record import KeyRecord
 from ruvera.trustee.keys import find_trustee_index
 from ruvera.trustee.trustee import Trustee
 from tests.simulation.harness.mirrors import SimulatedMirror, SimulatedMirrorNetwork
+from tests.support.trustee_key import create_inline_runner
 
 
 class SimulatedTrusteeNetwork(SimulatedMirrorNetwork):
@@ -74,7 +75,8 @@ class SimulatedTrustee(SimulatedMirror):
             path = Path(self._directory.name)
             roll.write(path / ROLL_FILE)
             record_file = SimulatedKeyRecordFile(lambda: self.trustee)
-            self._key_environment = KeyEnvironment(record_file, path, self.host.get_wall_time_s)
+            runner = create_inline_runner(manifest, path, path)
+            self._key_environment = KeyEnvironment(record_file, runner, self.host.get_wall_time_s)
 
     def _create_service(self, storage, rng):
         self.trustee = Trustee(
