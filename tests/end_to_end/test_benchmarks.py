@@ -30,6 +30,7 @@ def run_module(*arguments):
     [
         ("ballot_cost --servers 5 --ballot eight-options --roll-size 400 --repeats 1", "attester"),
         ("closing --servers 5", "CPU of a server"),
+        ("connection_cost --count 10", "segments"),
         ("crypto_primitives", "verify_inclusion"),
         ("ledger_catch_up --subtotals 20 --repeats 1", "no peer in its region"),
         ("ledger_messages --servers 5 --rate 20 --seeds 1", "no-longer-fetch-delay seed 0"),

@@ -589,7 +589,7 @@ def count_received_packets(writer):
     return int.from_bytes(data[152:], sys.byteorder)
 
 
-@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_CORK and TCP_INFO")
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
 async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, monkeypatch):
     monkeypatch.setattr(RecordingSession, "handle_frame", lambda self, _: self.connection.send(b""))
     monkeypatch.setattr(device_socket, "CLOSE_DELAY_S", 60.0)
@@ -602,6 +602,15 @@ async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, 
     await reader.readuntil(b"receipt")
     assert count_received_packets(writer) == handshake_count + 2
     writer.transport.abort()
+
+
+async def test_upgrade_sets_no_socket_option(deployment, sessions, monkeypatch):
+    connection = await open_websocket(deployment.manifest.servers[0])
+    monkeypatch.setattr(socket.socket, "setsockopt", set_option := Mock())
+    await connection.send(b"open")
+    await wait_until(lambda: sessions and sessions[0].frames == [b"open"])
+    await connection.close()
+    set_option.assert_not_called()
 
 
 @pytest.mark.parametrize(

@@ -98,7 +98,7 @@ class _ClientProtocol(WebSocketProtocol):
         # about 300 KB of buffers until a garbage collection, while new connections fault in pages.
         # After a repeated `close`, asyncio has broken the cycle itself and raises AttributeError.
         with suppress(AttributeError):
-            self.transport.underlying_transport.set_protocol(asyncio.BufferedProtocol())
+            self.output.tls_transport.set_protocol(asyncio.BufferedProtocol())
         if self.transport.is_close_frame_sent:
             # picows keeps the protocol error in a future, which asyncio logs unless it is awaited.
             asyncio.gather(self.transport.wait_disconnected(), return_exceptions=True)

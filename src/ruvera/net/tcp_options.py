@@ -3,8 +3,6 @@
 import socket
 import struct
 import sys
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
 
 
 def delay_acknowledgements(tcp_socket: socket.socket) -> None:
@@ -23,19 +21,3 @@ def reset_on_close(tcp_socket: socket.socket) -> None:
     """Make `tcp_socket` close with one packet instead of three, and discard its unsent data."""
     if sys.platform == "linux":
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", True, 0))
-
-
-@contextmanager
-def coalesce_writes(tcp_socket: socket.socket) -> Iterator[None]:
-    """Send the data that the context writes to `tcp_socket` in as few packets as possible."""
-    _set_cork(tcp_socket, True)
-    try:
-        yield
-    finally:
-        _set_cork(tcp_socket, False)
-
-
-def _set_cork(tcp_socket: socket.socket, is_corked: bool) -> None:
-    if sys.platform == "linux":
-        with suppress(OSError):  # The socket may have been closed.
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)

@@ -1,7 +1,7 @@
 """The picows protocol that both ends of a device connection attach to their own TLS transport."""
 
-import logging
-from collections.abc import Callable, Mapping
+import asyncio
+from collections.abc import Callable, Iterable, Mapping
 
 from picows import WSAutoPingStrategy, WSListener, WSUpgradeResponseWithListener
 
@@ -10,8 +10,68 @@ from picows import WSAutoPingStrategy, WSListener, WSUpgradeResponseWithListener
 # the version for this import.
 from picows.picows import WSProtocol  # type: ignore[attr-defined]
 
-# picows logs a peer's malformed frames as errors. Both ends handle them as a lost connection.
-_library_logger = logging.LoggerAdapter(logging.Logger("picows", logging.CRITICAL))
+
+class _NullLogger:
+    """picows logs a peer's malformed frames as errors. Both ends treat them as a disconnect."""
+
+    def log(self, *_arguments: object, **_options: object) -> bool:
+        return False
+
+    isEnabledFor = debug = info = warning = error = exception = log
+
+
+class _NullSocket:
+    """Ignores the six system calls with which picows sets and logs socket options.
+
+    Its TCP_QUICKACK would acknowledge the upgrade request in a separate packet.
+    """
+
+    def fileno(self, *_arguments: int) -> int:
+        return -1
+
+    getsockopt = setsockopt = fileno
+
+
+_NULL_LOGGER = _NullLogger()
+# Without an "ssl_object", picows would write to the descriptor itself.
+_EXTRA_INFO = {"socket": _NullSocket(), "ssl_object": True}
+
+
+class CoalescingTransport:
+    """A TLS transport as picows sees it.
+
+    Data that is written while `is_buffering` shares one record and packet with the next write.
+    """
+
+    def __init__(self, tls_transport: asyncio.Transport) -> None:
+        self.tls_transport = tls_transport
+        self.is_buffering = False
+        self.get_extra_info = _EXTRA_INFO.get
+        self.get_write_buffer_size = tls_transport.get_write_buffer_size
+        self.is_closing = tls_transport.is_closing
+        self.abort = tls_transport.abort
+        self._buffer = b""
+
+    def write(self, data: bytes) -> None:
+        """Send the buffered data and `data`, or buffer both."""
+        self._buffer += data
+        if not self.is_buffering:
+            self.flush()
+
+    def writelines(self, parts: Iterable[bytes]) -> None:
+        """Like `write`, for the concatenation of `parts`."""
+        self.write(b"".join(parts))
+
+    def flush(self) -> None:
+        """Send the buffered data."""
+        if data := self._buffer:
+            self._buffer = b""
+            self.tls_transport.write(data)
+
+    def close(self) -> None:
+        """Send the buffered data, and start the TLS shutdown."""
+        self.flush()
+        self.tls_transport.close()
 
 
 class WebSocketProtocol(WSProtocol):  # type: ignore[misc]
@@ -32,7 +92,7 @@ class WebSocketProtocol(WSProtocol):  # type: ignore[misc]
             ws_path=path,
             is_client_side=authority is not None,
             ws_listener_factory=create_listener,
-            logger=_library_logger,
+            logger=_NULL_LOGGER,
             disconnect_on_exception=True,
             websocket_handshake_timeout=None,
             enable_auto_ping=False,
@@ -44,3 +104,7 @@ class WebSocketProtocol(WSProtocol):  # type: ignore[misc]
             extra_headers=headers,
             read_buffer_init_size=read_buffer_bytes,
         )
+
+    def connection_made(self, transport: asyncio.Transport) -> None:
+        self.output = CoalescingTransport(transport)
+        super().connection_made(self.output)

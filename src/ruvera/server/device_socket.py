@@ -78,13 +78,20 @@ class DeviceProtocol(WebSocketProtocol):
         self._max_small_bytes = LARGE_CONNECTION_BYTES + gateway.max_join_bytes
         self._received_byte_count = 0
 
-    def connection_made(self, transport: asyncio.Transport) -> None:
-        self._tls_transport = transport
-        super().connection_made(transport)
+    def handle_request(self, data: bytes) -> None:
+        """Process the upgrade request `data`. The response shares a packet with the first frame."""
+        self.output.is_buffering = True
+        while data:
+            buffer = self.get_buffer(len(data))
+            size = min(len(buffer), len(data))
+            buffer[:size] = data[:size]
+            self.buffer_updated(size)
+            data = data[size:]
+        self.output.is_buffering = False
+        self.output.flush()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._large_connections.remove_transport(self._tls_transport)
-        del self._tls_transport  # It refers back to this protocol.
+        self._large_connections.remove_transport(self.output.tls_transport)
         self._connections.clear()
         super().connection_lost(exc)
 
@@ -93,7 +100,7 @@ class DeviceProtocol(WebSocketProtocol):
         if not (self._connections and self._connections[0].is_seated):
             self._received_byte_count += nbytes
         if previous_count <= self._max_small_bytes < self._received_byte_count:
-            self._large_connections.add_transport(self._tls_transport)
+            self._large_connections.add_transport(self.output.tls_transport)
         super().buffer_updated(nbytes)
 
 
@@ -103,8 +110,9 @@ def _accept_request(
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
         request.headers["Connection"] = "Upgrade"
-    query = dict(parse_qsl(request.path.partition(b"?")[2].decode("latin-1")))
-    text = request.headers.get(HELLO_HEADER, query.get(FRAME_PARAMETER))
+    if (text := request.headers.get(HELLO_HEADER)) is None:
+        query = request.path.partition(b"?")[2].decode("latin-1")
+        text = dict(parse_qsl(query)).get(FRAME_PARAMETER)
     try:
         _validate_upgrade_request(request)  # picows's own refusal would not be JSON.
         return DeviceConnection(gateway, None if text is None else decode_hello_header(text))

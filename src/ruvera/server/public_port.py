@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from ruvera.errors import InvariantError
-from ruvera.net.tcp_options import coalesce_writes, defer_accept
+from ruvera.net.tcp_options import defer_accept
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
@@ -52,7 +52,7 @@ class RequestRouter(asyncio.Protocol):
 
     def __init__(
         self,
-        create_device_protocol: Callable[[], asyncio.BufferedProtocol],
+        create_device_protocol: Callable[[], DeviceProtocol],
         create_http_protocol: Callable[[], asyncio.Protocol],
         unrouted: ConnectionPool,
         readers: ConnectionPool,
@@ -84,8 +84,7 @@ class RequestRouter(asyncio.Protocol):
             device_protocol = self._create_device_protocol()
             self._attach_protocol(device_protocol)
             try:
-                with coalesce_writes(self._transport.get_extra_info("socket")):
-                    _feed_buffered_protocol(device_protocol, self._request)
+                device_protocol.handle_request(self._request)
             except UnicodeEncodeError:
                 # picows cannot encode its error response if it quotes a header that is not UTF-8.
                 self._transport.abort()
@@ -102,15 +101,6 @@ class RequestRouter(asyncio.Protocol):
         self._release_transport()
         self._transport.set_protocol(protocol)
         protocol.connection_made(self._transport)
-
-
-def _feed_buffered_protocol(protocol: asyncio.BufferedProtocol, data: bytes) -> None:
-    while data:
-        buffer = memoryview(protocol.get_buffer(len(data)))
-        size = min(len(buffer), len(data))
-        buffer[:size] = data[:size]
-        protocol.buffer_updated(size)
-        data = data[size:]
 
 
 def _is_server_fault(record: logging.LogRecord) -> bool:
