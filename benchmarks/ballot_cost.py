@@ -16,14 +16,15 @@ import click
 from msgspec.structs import replace
 
 from ruvera.election.credentials import Credential, generate_credential
+from ruvera.election.entries import ClusterOpened
 from ruvera.election.question import Question
 from ruvera.election.roll import Roll
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
 from ruvera.protocol.device import Device
-from ruvera.protocol.evidence import verify_draft
+from ruvera.protocol.evidence import PriorChecks, verify_draft_proofs
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
-from ruvera.protocol.roster import build_roster
+from ruvera.protocol.roster import build_roster, find_join_key
 from ruvera.serialization import encode
 from tests.support.clusters import attach_permits, create_receipt, create_welcome
 from tests.support.elections import ELECTION_ID, create_test_election
@@ -78,6 +79,7 @@ class MeasuredCluster:
             verified_joins[join] = call(
                 "gateway", verify_sealed_ballot, manifest, key, join.header, join.ballot
             )
+            call("join attester", verify_header, manifest, join.header, voter_key)
         coordinate = partial(call, "coordinator")
         deals = coordinate(DealCollector, manifest, nonce, joins)
         roster = coordinate(build_roster, electorate, nonce, deals.headers)
@@ -90,13 +92,16 @@ class MeasuredCluster:
             coordinate(confirmations.add_confirmation, position, reply.signature, reply.macs)
         certificate = attach_permits(ledger, confirmations.build_certificate())
         draft_data = encode(draft)
-        own_draft = coordinate(verify_draft, manifest, key, draft_data, electorate, verified_joins)
+        opening = ClusterOpened(deals.cluster.cluster_id, 0, tuple(deals.positions), (0,))
+        find_key = partial(find_join_key, electorate)
+        verify_draft = partial(verify_draft_proofs, manifest, key, draft_data, find_key)
+        own_draft = coordinate(verify_draft, PriorChecks(verified_joins, opening, True))
         releases = ReleaseCollector(own_draft, certificate)
         for position, device in ledger.rng.sample(list(members.items()), len(members)):
             frame = coordinate(confirmations.attach_macs, certificate, position)
             coordinate(releases.add_release, position, self._deliver_frame(device, frame))
         subtotal, completion = releases.result
-        attested_draft = call("attester", verify_draft, manifest, key, draft_data, electorate)
+        attested_draft = call("attester", verify_draft, PriorChecks(opening=opening))
         call("attester", attested_draft.verify_completion, encode(completion))
         commit_subtotal(ledger, subtotal)
         for credential, device in zip(credentials, devices, strict=True):

@@ -26,6 +26,7 @@ from ruvera.crypto.group import (
     generate_scalars,
     multiply_base,
 )
+from ruvera.crypto.opening_claims import find_false_claim
 from ruvera.election.ballot_layout import BallotLayout
 from ruvera.errors import InvariantError, VerificationError
 from tests.support.questions import (
@@ -81,7 +82,9 @@ class Prover:
         return self.accepts_validity_proof(commitment, proof)
 
     def accepts_validity_proof(self, commitment, proof):
-        return is_accepted(validity_proof.verify_validity, *self.parameters, commitment, proof)
+        return is_accepted(
+            self.verify_proof, validity_proof.reduce_validity_proof, commitment, proof
+        )
 
     def create_pad(self):
         """Return a sealed pad, its opening and the secret of each slot."""
@@ -93,7 +96,12 @@ class Prover:
 
     def accepts_pad(self, data, opening, secrets):
         proof = sealed_pad.prove_pad(*self.parameters, data, opening, secrets, self.rng)
-        return is_accepted(sealed_pad.verify_pad, *self.parameters, data, proof)
+        return is_accepted(self.verify_proof, sealed_pad.reduce_pad_proof, data, proof)
+
+    def verify_proof(self, reduce_proof, statement, proof):
+        _, claims = reduce_proof(*self.parameters, statement, proof)
+        if find_false_claim(self.key, claims) is not None:
+            raise VerificationError("a claim is false")
 
     def derive_weights(self, data):
         return sealed_pad._derive_weights(*self.parameters, data)[1]
@@ -342,7 +350,9 @@ def test_prepared_ballot_serves_once_because_a_second_proof_reveals_the_choice()
     restored = copy.copy(prepared)
     restored._nonces = prepared._nonces._replace(linear_blinding=1)
     proofs = [item.seal_slots(slots)[0].validity_proof for item in (prepared, restored)]
-    first, second = (decode_scalars(proof[49:][: 32 * len(slots)], len(slots)) for proof in proofs)
+    first, second = (
+        decode_scalars(proof[49 + POINT_SIZE :][: 32 * len(slots)], len(slots)) for proof in proofs
+    )
     inverse = pow(expand_challenge(proofs[0]) - expand_challenge(proofs[1]), -1, ORDER)
     assert [(a - b) * inverse % ORDER for a, b in zip(first, second, strict=True)] == slots
     with pytest.raises(InvariantError, match="already called"):

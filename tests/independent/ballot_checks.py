@@ -68,7 +68,8 @@ def list_vector_terms(layout, opening):
 def is_validity_proof_valid(layout, context, commitment, proof):
     point_end = CHALLENGE_SIZE + COMPRESSED_POINT_SIZE
     challenge, cross_point = decode_short_scalar(proof), PublicKey(proof[CHALLENGE_SIZE:point_end])
-    *opening, blinding = decode_scalars(proof[point_end:])
+    scalar_start = point_end + POINT_SIZE * (layout.bit_count > 1)
+    *opening, blinding = decode_scalars(proof[scalar_start:])
     digest = hash_fields("ballot-constraints", context, layout.election_key, commitment)
     terms = [bit * (challenge - bit) for bit in opening[: layout.bit_count]]
     for low, maximum, weights in layout.limits:
@@ -82,6 +83,8 @@ def is_validity_proof_valid(layout, context, commitment, proof):
         sum_products([*list_vector_terms(layout, [value, blinding]), (-challenge, cross_point)]),
         cross_point,
     ]
+    if layout.bit_count > 1 and proof[point_end:scalar_start] != encode_points(points[:1]):
+        return False
     expected_digest = hash_fields("ballot-proof-3", digest, encode_points(points))
     return expected_digest.startswith(proof[:CHALLENGE_SIZE])
 
@@ -94,7 +97,8 @@ def split_pad(layout, sealed_pad):
 
 
 def is_pad_proof_valid(layout, context, sealed_pad, proof):
-    challenge, scalars = decode_short_scalar(proof), decode_scalars(proof[CHALLENGE_SIZE:])
+    scalar_start = CHALLENGE_SIZE + POINT_SIZE * (layout.bit_count > 1)
+    challenge, scalars = decode_short_scalar(proof), decode_scalars(proof[scalar_start:])
     opening, key_response = scalars[: layout.bit_count + 1], scalars[-1]
     ciphertexts, vector = split_pad(layout, sealed_pad)
     seed = hash_fields("pad-fold", context, layout.election_key, sealed_pad)
@@ -109,6 +113,8 @@ def is_pad_proof_valid(layout, context, sealed_pad, proof):
     ]
     if layout.bit_count > 1:
         points.append(sum_products([*list_vector_terms(layout, opening), (-challenge, vector)]))
+    if proof[CHALLENGE_SIZE:scalar_start] != encode_points(points[2:]):
+        return False
     return hash_fields("pad-proof", seed, encode_points(points)).startswith(proof[:CHALLENGE_SIZE])
 
 

@@ -17,20 +17,21 @@ from ruvera.crypto.group import (
     combine_generators,
     generate_scalar,
 )
+from ruvera.crypto.opening_claims import OpeningClaim, find_false_claim
 from ruvera.crypto.sealed_pad import (
     compute_pad_sizes,
     decode_pad_commitment,
     generate_pad,
     get_pad_ciphertexts,
-    verify_pad,
+    reduce_pad_proof,
 )
 from ruvera.crypto.validity_proof import (
     compute_validity_proof_size,
     generate_validity_nonces,
     prove_validity,
-    verify_validity,
+    reduce_validity_proof,
 )
-from ruvera.errors import InvariantError
+from ruvera.errors import InvariantError, VerificationError
 from ruvera.serialization import Record
 
 # The time of integer arithmetic depends on sizes. With this offset, 0 and 1 have equal ones.
@@ -44,6 +45,14 @@ class SealedBallot(Record, frozen=True):
     validity_proof: bytes
     sealed_pad: bytes
     pad_proof: bytes
+
+
+class InvalidBallotError(VerificationError):
+    """Raised by `verify_ballots` with the `index` of the ballot whose proof is invalid."""
+
+    def __init__(self, index: int, message: str) -> None:
+        super().__init__(message)
+        self.index = index
 
 
 class PreparedBallot:
@@ -92,8 +101,34 @@ def verify_ballot(
     key: CommitmentKey, constraints: ConstraintSystem, context: bytes, ballot: SealedBallot
 ) -> Point:
     """Return P - M if both proofs of `ballot` hold for `context`, or raise VerificationError."""
-    point = verify_validity(key, constraints, context, ballot.commitment, ballot.validity_proof)
-    return point - verify_pad(key, constraints, context, ballot.sealed_pad, ballot.pad_proof)
+    return verify_ballots(key, constraints, [(context, ballot)])[0]
+
+
+def verify_ballots(
+    key: CommitmentKey, constraints: ConstraintSystem, items: Sequence[tuple[bytes, SealedBallot]]
+) -> list[Point]:
+    """Run `verify_ballot` for each context and ballot of `items`, with one vector commitment."""
+    remainders: list[Point] = []
+    claims: list[OpeningClaim] = []
+    ballot_indexes: list[int] = []
+    for index, (context, ballot) in enumerate(items):
+        statement = key, constraints, context
+        try:
+            point, validity_claims = reduce_validity_proof(
+                *statement, ballot.commitment, ballot.validity_proof
+            )
+            pad_point, pad_claims = reduce_pad_proof(
+                *statement, ballot.sealed_pad, ballot.pad_proof
+            )
+        except VerificationError as error:
+            raise InvalidBallotError(index, str(error)) from error
+        remainders.append(point - pad_point)
+        claims += validity_claims + pad_claims
+        ballot_indexes += [index] * (len(claims) - len(ballot_indexes))
+    if (claim_index := find_false_claim(key, claims)) is not None:
+        message = f"{claims[claim_index].proof_name} is invalid"
+        raise InvalidBallotError(ballot_indexes[claim_index], message)
+    return remainders
 
 
 def decode_remainder_commitment(constraints: ConstraintSystem, ballot: SealedBallot) -> Point:

@@ -1,7 +1,8 @@
 """The 128-bit Fiat-Shamir challenges of the ballot's proofs, and the responses to them.
 
 A proof begins with its challenge. The verifier recomputes the announcements from the rest of the
-proof, and compares the challenge.
+proof, and compares the challenge. The announcement of a vector of several values is in the proof
+instead, so that one vector commitment can check those of many proofs.
 """
 
 from collections.abc import Iterable, Sequence
@@ -24,6 +25,14 @@ def expand_challenge(data: bytes) -> int:
     """
     high_half, low_half = divmod(int.from_bytes(data[:CHALLENGE_SIZE]), 2**64)
     return (high_half * ENDOMORPHISM_SCALAR + low_half) % ORDER
+
+
+def derive_weights(domain: str, seed: bytes, count: int) -> list[int]:
+    """Return the `count` weights of a random linear combination of what `seed` covers.
+
+    The first weight is 1, which costs no soundness: an error in that term alone cannot cancel.
+    """
+    return [1, *(expand_challenge(hash_fields(domain, seed, i)) for i in range(2, count + 1))]
 
 
 def encode_responses(challenge: bytes, nonces: Sequence[int], secrets: Sequence[int]) -> bytes:

@@ -62,6 +62,11 @@ class ConstraintSystem:
         """The number of slots and slack bits."""
         return self.slot_count + sum(len(limit.slack_weights) for limit in self.limits)
 
+    @cached_property
+    def is_vector(self) -> bool:
+        """Whether the witness has several bits. The proofs of a single bit are shorter."""
+        return self.witness_size > 1
+
     def build_witness(self, slot_values: Sequence[int]) -> list[int]:
         """Return `slot_values`, followed by the slack bits."""
         slack_bits = (bit for limit in self.limits for bit in limit.compute_slack_bits(slot_values))

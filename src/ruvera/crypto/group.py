@@ -193,13 +193,12 @@ def combine_encoded_points(encodings: Sequence[bytes], scalars: Sequence[int]) -
     handles = _parse_finite_points(list(compress(encodings, is_finite)))
     multiply = lib.secp256k1_ec_pubkey_tweak_mul
     # The multiplication is in place, and fails only for the scalar 0.
-    return _sum_handles(
-        [
-            handle
-            for handle, scalar in zip(handles, compress(scalars, is_finite), strict=True)
-            if scalar == 1 or multiply(_CONTEXT, handle, scalar.to_bytes(SCALAR_SIZE))
-        ]
-    )
+    products = [
+        handle
+        for handle, scalar in zip(handles, compress(scalars, is_finite), strict=True)
+        if scalar == 1 or multiply(_CONTEXT, handle, scalar.to_bytes(SCALAR_SIZE))
+    ]
+    return Point(products[0]) if len(products) == 1 else _sum_handles(products)
 
 
 def multiply_base(scalar: int) -> Point:

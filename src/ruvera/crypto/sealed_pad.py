@@ -6,7 +6,8 @@ The proof shows knowledge of (m, s), and that the ciphertexts hold the same m. I
 ciphertexts into one, with 128-bit weights that are hashed from them. The pads of the slack bits
 are not encrypted.
 
-A witness of one bit has s = k_1, so M is D_1. M, its equation and the last response are omitted.
+A witness of one bit has s = k_1, so M is D_1. M, its announcement and the last response are
+omitted.
 """
 
 from operator import mul
@@ -16,6 +17,7 @@ from typing import NamedTuple
 from ruvera.crypto.challenges import (
     CHALLENGE_SIZE,
     derive_challenge,
+    derive_weights,
     encode_responses,
     expand_challenge,
 )
@@ -37,9 +39,11 @@ from ruvera.crypto.group import (
     split_points,
 )
 from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.opening_claims import OpeningClaim
 from ruvera.errors import VerificationError
 
 _DOMAIN = "pad-proof"
+_NAME = "pad proof"
 _BASE_GENERATOR = Generator(BASE)
 
 
@@ -53,10 +57,10 @@ class Pad(NamedTuple):
 
 def compute_pad_sizes(constraints: ConstraintSystem) -> tuple[int, int]:
     """Return the size in bytes of a sealed pad, and that of its proof."""
-    commitment_size = COMPRESSED_POINT_SIZE if _has_commitment(constraints) else 0
+    commitment_size = COMPRESSED_POINT_SIZE if constraints.is_vector else 0
     return (
         _get_ciphertexts_size(constraints) + commitment_size,
-        CHALLENGE_SIZE + SCALAR_SIZE * _count_responses(constraints),
+        _get_responses_offset(constraints) + SCALAR_SIZE * _count_responses(constraints),
     )
 
 
@@ -67,7 +71,7 @@ def get_pad_ciphertexts(constraints: ConstraintSystem, sealed_pad: bytes) -> byt
 
 def decode_pad_commitment(constraints: ConstraintSystem, sealed_pad: bytes) -> Point:
     """Return M, or raise VerificationError."""
-    if _has_commitment(constraints):
+    if constraints.is_vector:
         return Point.decode_compressed(sealed_pad[_get_ciphertexts_size(constraints) :])
     return Point.decode(sealed_pad[POINT_SIZE:])
 
@@ -77,14 +81,14 @@ def generate_pad(
 ) -> Pad:
     """Return a fresh pad, whose proof is bound to `context`."""
     opening = generate_scalars(rng, key.opening_size)
-    has_commitment = _has_commitment(constraints)
-    secrets = generate_scalars(rng, constraints.slot_count) if has_commitment else opening[-1:]
+    slot_count = constraints.slot_count
+    secrets = generate_scalars(rng, slot_count) if constraints.is_vector else opening[-1:]
     sealed_pad = encode_points(
         point
         for value, secret in zip(opening, secrets, strict=False)
         for point in (multiply_base(secret), key.commit_value(value, secret))
     )
-    if has_commitment:
+    if constraints.is_vector:
         sealed_pad += key.commit_vector(opening).encode_compressed()
     proof = prove_pad(key, constraints, context, sealed_pad, opening, secrets, rng)
     return Pad(opening, sealed_pad, proof)
@@ -107,23 +111,25 @@ def prove_pad(
         multiply_base(nonces[-1]),
         key.commit_value(sum(map(mul, weights, nonces)), nonces[-1]),
     ]
-    if _has_commitment(constraints):
+    if constraints.is_vector:
         announcements.append(key.commit_vector(nonces[:-1]))
     challenge = derive_challenge(_DOMAIN, seed, announcements)
-    return challenge + encode_responses(challenge, nonces, secrets)
+    responses = encode_responses(challenge, nonces, secrets)
+    return challenge + encode_points(announcements[2:]) + responses
 
 
-def verify_pad(
+def reduce_pad_proof(
     key: CommitmentKey,
     constraints: ConstraintSystem,
     context: bytes,
     sealed_pad: bytes,
     proof: bytes,
-) -> Point:
-    """Return M if `proof` shows that the ciphertexts hold its pad, or raise VerificationError."""
-    commitment = decode_pad_commitment(constraints, sealed_pad)
+) -> tuple[Point, list[OpeningClaim]]:
+    """Return M, whose pad is in the ciphertexts if the claims hold, or raise VerificationError."""
+    commitment, claims = decode_pad_commitment(constraints, sealed_pad), []
+    offset = _get_responses_offset(constraints)
     points = split_points(get_pad_ciphertexts(constraints, sealed_pad), 2 * constraints.slot_count)
-    responses = decode_scalars(proof[CHALLENGE_SIZE:], _count_responses(constraints))
+    responses = decode_scalars(proof[offset:], _count_responses(constraints))
     seed, weights = _derive_weights(key, constraints, context, sealed_pad)
     scalar = -expand_challenge(proof)
     ephemeral_addend = combine_encoded_points(points[0::2], weights) * scalar
@@ -132,11 +138,12 @@ def verify_pad(
         combine_generators([(_BASE_GENERATOR, responses[-1])], ephemeral_addend),
         key.commit_value(sum(map(mul, weights, responses)), responses[-1], value_addend),
     ]
-    if _has_commitment(constraints):
-        announcements.append(key.commit_vector(responses[:-1], commitment * scalar))
+    if constraints.is_vector:
+        announcements.append(Point.decode(proof[CHALLENGE_SIZE:offset]))
+        claims.append(OpeningClaim(_NAME, responses[:-1], announcements[-1] + commitment * -scalar))
     if proof[:CHALLENGE_SIZE] != derive_challenge(_DOMAIN, seed, announcements):
-        raise VerificationError("pad proof is invalid")
-    return commitment
+        raise VerificationError(f"{_NAME} is invalid")
+    return commitment, claims
 
 
 def _derive_weights(
@@ -144,16 +151,15 @@ def _derive_weights(
 ) -> tuple[bytes, list[int]]:
     """Return the digest of the statement, and the weight of each slot."""
     seed = hash_fields("pad-fold", context, key.election_key.encode(), sealed_pad)
-    indexes = range(2, constraints.slot_count + 1)
-    return seed, [1, *(expand_challenge(hash_fields("pad-weight", seed, i)) for i in indexes)]
+    return seed, derive_weights("pad-weight", seed, constraints.slot_count)
 
 
-def _has_commitment(constraints: ConstraintSystem) -> bool:
-    return constraints.witness_size > 1
+def _get_responses_offset(constraints: ConstraintSystem) -> int:
+    return CHALLENGE_SIZE + POINT_SIZE * constraints.is_vector
 
 
 def _count_responses(constraints: ConstraintSystem) -> int:
-    return constraints.witness_size + 1 + _has_commitment(constraints)
+    return constraints.witness_size + 1 + constraints.is_vector
 
 
 def _get_ciphertexts_size(constraints: ConstraintSystem) -> int:

@@ -6,6 +6,8 @@ f = a + d * v to the challenge d,
     Q(f, d) = t0 + d * t1 + d**2 * Q(v, 1).
 
 The prover commits to t0 and t1 before the challenge, so it can answer only if Q(v, 1) is 0.
+
+The proof includes S, the commitment to a, unless the witness has one bit.
 """
 
 from random import Random
@@ -21,16 +23,19 @@ from ruvera.crypto.commitments import CommitmentKey, Opening
 from ruvera.crypto.constraints import ConstraintSystem
 from ruvera.crypto.group import (
     COMPRESSED_POINT_SIZE,
+    POINT_SIZE,
     SCALAR_SIZE,
     Point,
     decode_scalars,
     generate_scalars,
 )
 from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.opening_claims import OpeningClaim
 from ruvera.errors import VerificationError
 
 _DOMAIN = "ballot-proof-3"
-_RESPONSES_OFFSET = CHALLENGE_SIZE + COMPRESSED_POINT_SIZE
+_NAME = "ballot validity proof"
+_NONCE_POINT_OFFSET = CHALLENGE_SIZE + COMPRESSED_POINT_SIZE
 
 
 class ValidityNonces(NamedTuple):
@@ -44,7 +49,7 @@ class ValidityNonces(NamedTuple):
 
 def compute_validity_proof_size(constraints: ConstraintSystem) -> int:
     """Return the size in bytes of a proof."""
-    return _RESPONSES_OFFSET + SCALAR_SIZE * (constraints.witness_size + 2)
+    return _get_responses_offset(constraints) + SCALAR_SIZE * (constraints.witness_size + 2)
 
 
 def generate_validity_nonces(key: CommitmentKey, rng: Random) -> ValidityNonces:
@@ -73,30 +78,37 @@ def prove_validity(
     responses = encode_responses(
         challenge, [*nonces.opening, nonces.constant_blinding], [*opening, nonces.linear_blinding]
     )
-    return challenge + linear_point.encode_compressed() + responses
+    nonce_point = nonces.commitment.encode() if constraints.is_vector else b""
+    return challenge + linear_point.encode_compressed() + nonce_point + responses
 
 
-def verify_validity(
+def reduce_validity_proof(
     key: CommitmentKey,
     constraints: ConstraintSystem,
     context: bytes,
     commitment: bytes,
     proof: bytes,
-) -> Point:
-    """Return P if `proof` shows that it holds a valid ballot, or raise VerificationError."""
-    point = Point.decode_compressed(commitment)
-    linear_point = Point.decode_compressed(proof[CHALLENGE_SIZE:_RESPONSES_OFFSET])
-    *responses, blinding = decode_scalars(proof[_RESPONSES_OFFSET:], key.opening_size + 1)
+) -> tuple[Point, list[OpeningClaim]]:
+    """Return P, which holds a valid ballot if the claims are true, or raise VerificationError."""
+    point, offset = Point.decode_compressed(commitment), _get_responses_offset(constraints)
+    linear_point = Point.decode_compressed(proof[CHALLENGE_SIZE:_NONCE_POINT_OFFSET])
+    *responses, blinding = decode_scalars(proof[offset:], key.opening_size + 1)
     digest, scalar = _derive_combiner(key, context, commitment), expand_challenge(proof)
+    if constraints.is_vector:
+        nonce_point = Point.decode(proof[_NONCE_POINT_OFFSET:offset])
+        claims = [OpeningClaim(_NAME, responses, nonce_point + point * scalar)]
+    else:
+        nonce_point, claims = key.commit_vector(responses, point * -scalar), []
     value = constraints.evaluate_constraints(responses[:-1], scalar, int.from_bytes(digest))
-    announcements = [
-        key.commit_vector(responses, point * -scalar),
-        key.commit_value(value, blinding, linear_point * -scalar),
-        linear_point,
-    ]
+    constant_point = key.commit_value(value, blinding, linear_point * -scalar)
+    announcements = [nonce_point, constant_point, linear_point]
     if proof[:CHALLENGE_SIZE] != derive_challenge(_DOMAIN, digest, announcements):
-        raise VerificationError("ballot validity proof is invalid")
-    return point
+        raise VerificationError(f"{_NAME} is invalid")
+    return point, claims
+
+
+def _get_responses_offset(constraints: ConstraintSystem) -> int:
+    return _NONCE_POINT_OFFSET + POINT_SIZE * constraints.is_vector
 
 
 def _derive_combiner(key: CommitmentKey, context: bytes, commitment: bytes) -> bytes:

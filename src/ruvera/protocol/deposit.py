@@ -34,7 +34,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_ballot_digest, compute_join_id
 from ruvera.protocol.frames import Deposit, Join, PublicDeposit
-from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballot
+from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballots
 from ruvera.protocol.shares import get_share
 from ruvera.protocol.sizes import compute_share_size
 
@@ -137,6 +137,10 @@ def verify_public_deposit(
 
     `verified_joins` has each join whose signature and proofs the caller has verified.
     """
+    return verify_public_deposits(manifest, election_key, [public], [voter_key], verified_joins)[0]
+
+
+def _verify_without_join(manifest: Manifest, public: PublicDeposit) -> VerifiedDeposit:
     header = public.join.header
     digest = compute_deposit_digest(manifest.digest, public)
     try:
@@ -152,9 +156,6 @@ def verify_public_deposit(
         commitments = decode_deposit_commitments(manifest, public)
     except VerificationError as error:
         raise VerificationError(f"deposit of voter {header.voter_index}: {error}") from error
-    if public.join not in verified_joins:
-        verify_header(manifest, header, voter_key)
-        verify_sealed_ballot(manifest, election_key, header, public.join.ballot)
     return VerifiedDeposit(public, digest, commitments)
 
 
@@ -163,13 +164,17 @@ def verify_public_deposits(
     election_key: Point,
     publics: Sequence[PublicDeposit],
     voter_keys: Sequence[bytes],
-    verified_joins: Mapping[Join, Point],
+    verified_joins: Mapping[Join, Point] = NO_JOINS,
 ) -> list[VerifiedDeposit]:
     """Run `verify_public_deposit` for each of `publics`, with its item of `voter_keys`."""
-    return [
-        verify_public_deposit(manifest, election_key, public, voter_key, verified_joins)
-        for public, voter_key in zip(publics, voter_keys, strict=True)
-    ]
+    deposits, new_joins = [], []
+    for public, voter_key in zip(publics, voter_keys, strict=True):
+        deposits.append(_verify_without_join(manifest, public))
+        if public.join not in verified_joins:
+            verify_header(manifest, public.join.header, voter_key)
+            new_joins.append(public.join)
+    verify_sealed_ballots(manifest, election_key, new_joins)
+    return deposits
 
 
 def verify_deposit(

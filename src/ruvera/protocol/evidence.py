@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from functools import partial
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
@@ -20,11 +20,16 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.vector_sharing import sum_commitments
 from ruvera.election.deposit_entries import SetConfirmed, compute_set_id, verify_trustee_entry
 from ruvera.election.electorate import Electorate
-from ruvera.election.entries import Subtotal, SubtotalCommitted, compute_completion_digest
+from ruvera.election.entries import (
+    ClusterOpened,
+    Subtotal,
+    SubtotalCommitted,
+    compute_completion_digest,
+)
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
-from ruvera.protocol.deposit import VerifiedDeposit, verify_public_deposit
+from ruvera.protocol.deposit import VerifiedDeposit, verify_public_deposits
 from ruvera.protocol.digests import compute_commitment_digest, compute_join_id
 from ruvera.protocol.frames import (
     Certificate,
@@ -34,7 +39,7 @@ from ruvera.protocol.frames import (
     Position,
     PublicDeposit,
 )
-from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballot
+from ruvera.protocol.join import NO_JOINS, get_ballot_key, verify_header, verify_sealed_ballots
 from ruvera.protocol.roster import (
     Cluster,
     derive_cluster,
@@ -72,6 +77,12 @@ class Draft(Record, frozen=True):
     def positions(self) -> tuple[int, ...]:
         """The positions of the set."""
         return tuple(dealer.position for dealer in self.dealers)
+
+    def list_joins(self) -> list[Join]:
+        """Return the join of each dealer whose position has a header."""
+        headers = self.headers
+        dealers = (item for item in self.dealers if item.position <= len(headers))
+        return [Join(headers[item.position - 1], item.ballot) for item in dealers]
 
 
 class SetDraft(Record, frozen=True, tag="set"):
@@ -209,8 +220,7 @@ class VerifiedDraft(VerifiedBallots):
 
     def list_joins(self) -> list[Join]:
         """Return the join of each dealer."""
-        headers = self.draft.headers
-        return [Join(headers[item.position - 1], item.ballot) for item in self.draft.dealers]
+        return self.draft.list_joins()
 
     def verify_confirmations(self, confirmations: MemberSignatures) -> None:
         """Verify that exactly a threshold of the cluster's members confirmed the set."""
@@ -247,19 +257,34 @@ class VerifiedSetDraft(VerifiedBallots):
             verify_trustee_entry(self.manifest, entry)
 
 
-def verify_draft(
-    manifest: Manifest,
-    election_key: Point,
-    data: bytes,
-    electorate: Electorate,
-    verified_joins: Mapping[Join, Point] = NO_JOINS,
-) -> VerifiedDraft:
-    """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`.
+class PriorChecks(NamedTuple):
+    """The parts of a draft's verification that a server need not repeat. An auditor has none.
 
-    `verified_joins` has P - M for each join whose signature and proofs the caller has verified.
+    `verified_joins` has P - M for each join whose signature and proofs the server has verified.
+    `opening` is the cluster's committed entry.
     """
+
+    verified_joins: Mapping[Join, Point] = NO_JOINS
+    opening: ClusterOpened | None = None
+    has_verified_deals: bool = False
+
+    def list_unattested_headers(self, draft: Draft) -> list[JoinHeader]:
+        """Return the headers of `draft` whose signature `opening` does not attest.
+
+        Its f + 1 attesters have verified the others, whose signatures the cluster ID covers. A
+        recovery may have dropped a granted key, so an opening with one counts for nothing.
+        """
+        opening = self.opening
+        voters = () if opening is None or opening.granted_keys else opening.voter_indexes
+        return [header for header in draft.headers if header.voter_index not in voters]
+
+
+def verify_draft(
+    manifest: Manifest, election_key: Point, data: bytes, electorate: Electorate
+) -> VerifiedDraft:
+    """Verify the roster, the set, and each dealer's ballot and deal in the encoded draft `data`."""
     find_key = partial(find_join_key, electorate)
-    draft = verify_draft_proofs(manifest, election_key, data, find_key, verified_joins)
+    draft = verify_draft_proofs(manifest, election_key, data, find_key, PriorChecks())
     draft.verify_current_keys(electorate)
     return draft
 
@@ -269,28 +294,25 @@ def verify_draft_proofs(
     election_key: Point,
     data: bytes,
     find_key: Callable[[JoinHeader], bytes],
-    verified_joins: Mapping[Join, Point],
+    prior_checks: PriorChecks,
 ) -> VerifiedDraft:
     """Run `verify_draft`, except for `verify_current_keys`. `find_key` returns a voter's key."""
     draft = decode_draft(data)
     cluster = derive_cluster(manifest, draft.nonce, draft.headers)
+    if (opening := prior_checks.opening) and opening.cluster_id != cluster.cluster_id:
+        raise VerificationError(f"the draft is not for cluster {opening.cluster_id.hex()}")
     verify_set(cluster, draft.positions)
-    unverified_headers = dict(enumerate(draft.headers, 1))
-    remainders = []
-    for dealer in draft.dealers:
-        header = draft.headers[dealer.position - 1]
-        if remainder := verified_joins.get(Join(header, dealer.ballot)):
-            del unverified_headers[dealer.position]
-        else:
-            remainder = verify_sealed_ballot(manifest, election_key, header, dealer.ballot)
-        remainders.append(remainder)
-        verify_deal_signature(
-            cluster, dealer.position, dealer.coefficients_digest, dealer.signature
-        )
-    for header in unverified_headers.values():
-        verify_header(manifest, header, find_key(header))
+    joins, verified_joins = draft.list_joins(), prior_checks.verified_joins
+    known_remainders = {item.header: point for item in joins if (point := verified_joins.get(item))}
+    new_joins = [join for join in joins if join.header not in known_remainders]
+    remainders = verify_sealed_ballots(manifest, election_key, new_joins)
+    for header in prior_checks.list_unattested_headers(draft):
+        if header not in known_remainders:
+            verify_header(manifest, header, find_key(header))
+    for item in () if prior_checks.has_verified_deals else draft.dealers:
+        verify_deal_signature(cluster, item.position, item.coefficients_digest, item.signature)
     commitments = decode_points(draft.commitments, cluster.threshold)
-    if commitments[0] != sum_points(remainders):
+    if commitments[0] != sum_points([*remainders, *known_remainders.values()]):
         raise VerificationError("the summed commitments do not match the ballot commitments")
     key, digest = get_ballot_key(manifest, election_key), compute_draft_digest(data)
     return VerifiedDraft(manifest, key, digest, commitments, draft, cluster)
@@ -314,12 +336,10 @@ def verify_set_draft(
         raise VerificationError(
             f"set has {exclusive_count} exclusive deposits, expected at least {MIN_SET_SIZE}"
         )
-    deposits = []
-    for public in draft.deposits:
-        if (deposit := verified_deposits.get(public)) is None:
-            voter_key = find_join_key(electorate, public.join.header)
-            deposit = verify_public_deposit(manifest, election_key, public, voter_key)
-        deposits.append(deposit)
+    publics = [public for public in draft.deposits if public not in verified_deposits]
+    voter_keys = [find_join_key(electorate, public.join.header) for public in publics]
+    new_deposits = iter(verify_public_deposits(manifest, election_key, publics, voter_keys))
+    deposits = [verified_deposits.get(public) or next(new_deposits) for public in draft.deposits]
     verified_draft = VerifiedSetDraft(
         manifest,
         get_ballot_key(manifest, election_key),

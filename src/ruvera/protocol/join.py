@@ -1,12 +1,18 @@
 """Creation and verification of a join."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from random import Random
 from typing import NamedTuple
 
 from msgspec.structs import astuple, replace
 
-from ruvera.crypto.ballot import PreparedBallot, SealedBallot, compute_ballot_sizes, verify_ballot
+from ruvera.crypto.ballot import (
+    InvalidBallotError,
+    PreparedBallot,
+    SealedBallot,
+    compute_ballot_sizes,
+    verify_ballots,
+)
 from ruvera.crypto.channel import ExchangeKey, verify_exchange_key
 from ruvera.crypto.commitments import CommitmentKey, get_commitment_key
 from ruvera.crypto.group import Point
@@ -94,14 +100,28 @@ def verify_sealed_ballot(
     manifest: Manifest, election_key: Point, header: JoinHeader, ballot: SealedBallot
 ) -> Point:
     """Verify that `ballot` belongs to `header` and is valid. Return its remainder's commitment."""
-    context = compute_ballot_context(manifest.digest, header.voter_index, header.signing_key)
-    key = get_ballot_key(manifest, election_key)
+    return verify_sealed_ballots(manifest, election_key, [Join(header, ballot)])[0]
+
+
+def verify_sealed_ballots(
+    manifest: Manifest, election_key: Point, joins: Sequence[Join]
+) -> list[Point]:
+    """Run `verify_sealed_ballot` for each of `joins`, as one batch."""
+    items = []
     try:
-        if compute_ballot_digest(ballot) != header.ballot_digest:
-            raise VerificationError("the digest differs from the signed ballot_digest")
-        return verify_ballot(key, manifest.layout.constraints, context, ballot)
-    except VerificationError as error:
-        raise VerificationError(f"ballot of voter {header.voter_index}: {error}") from error
+        for index, join in enumerate(joins):
+            header = join.header
+            if compute_ballot_digest(join.ballot) != header.ballot_digest:
+                raise InvalidBallotError(index, "the digest differs from the signed ballot_digest")
+            context = compute_ballot_context(
+                manifest.digest, header.voter_index, header.signing_key
+            )
+            items.append((context, join.ballot))
+        key = get_ballot_key(manifest, election_key)
+        return verify_ballots(key, manifest.layout.constraints, items)
+    except InvalidBallotError as error:
+        voter_index = joins[error.index].header.voter_index
+        raise VerificationError(f"ballot of voter {voter_index}: {error}") from error
 
 
 def verify_join_contents(manifest: Manifest, election_key: Point, join: Join) -> Point:

@@ -57,7 +57,9 @@ def _hash_roster(
     if any(header.exposure_count for header in headers):
         raise VerificationError("roster lists an exposed voter")
     join_ids = [compute_join_id(manifest.digest, header) for header in headers]
-    roster_digest = hash_fields("roster", nonce, b"".join(join_ids))
+    # An opening's attestations then also cover the signatures that the evidence will hold.
+    signatures = b"".join([header.signature for header in headers])
+    roster_digest = hash_fields("roster", nonce, b"".join(join_ids), signatures)
     keys = RosterKeys(roster_digest, tuple(header.signing_key for header in headers))
     threshold = compute_threshold(len(headers))
     cluster = Cluster(compute_cluster_id(manifest.digest, keys), keys, threshold)

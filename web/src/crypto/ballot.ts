@@ -84,6 +84,7 @@ export class PreparedBallot {
     const validityProof = concatBytes(
       challenge,
       compressPoint(getItem(coefficientPoints, 1)),
+      isVector(key) ? encodePoint(secrets.noncePoint) : EMPTY_BYTES,
       encodeResponses(challenge, [...nonces, constantBlinding], [...opening, linearBlinding]),
     );
     return {
@@ -95,13 +96,13 @@ export class PreparedBallot {
 
 /** Returns P - M of the device's own `ballot`. */
 export function computeRemainderCommitment(key: CommitmentKey, ballot: SealedBallot): Point {
-  const size = hasPadCommitment(key) ? COMPRESSED_POINT_SIZE : POINT_SIZE;
+  const size = isVector(key) ? COMPRESSED_POINT_SIZE : POINT_SIZE;
   const padCommitment = Point.fromBytes(ballot.sealedPad.subarray(-size));
   return Point.fromBytes(ballot.commitment).subtract(padCommitment);
 }
 
-/** With one value, s = k_1 makes M equal to D_1, so M, its announcement and z_k are omitted. */
-function hasPadCommitment(key: CommitmentKey): boolean {
+/** With one value, s = k_1 makes M equal to D_1. M, its announcement, z_k and S are omitted. */
+function isVector(key: CommitmentKey): boolean {
   return key.valueCount > 1;
 }
 
@@ -122,7 +123,7 @@ function prepareSecrets(key: CommitmentKey, slotCount: number, context: Uint8Arr
 
 /** Draws a pad, seals the values of its slots, and proves that M commits to the same values. */
 function sealPad(key: CommitmentKey, slotCount: number, context: Uint8Array) {
-  const hasCommitment = hasPadCommitment(key);
+  const hasCommitment = isVector(key);
   const pad = key.generateOpening(); // m, s
   const slotSecrets = hasCommitment
     ? Array.from({ length: slotCount }, generateScalar)
@@ -145,7 +146,11 @@ function sealPad(key: CommitmentKey, slotCount: number, context: Uint8Array) {
   );
   if (hasCommitment) announcements.push(key.commitVector(nonces.slice(0, -1)));
   const challenge = deriveChallenge("pad-proof", seed, announcements);
-  const padProof = concatBytes(challenge, encodeResponses(challenge, nonces, witness));
+  const padProof = concatBytes(
+    challenge,
+    encodePoints(announcements.slice(2)),
+    encodeResponses(challenge, nonces, witness),
+  );
   return { pad, sealedPad, padProof };
 }
 

@@ -48,8 +48,9 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
     throw new VerificationError("roster lists an exposed voter");
   }
   const joinIds = concatBytes(...headers.map((header) => computeJoinId(manifest.digest, header)));
+  const signatures = concatBytes(...headers.map((header) => header.signature));
   const keys = {
-    rosterDigest: hashFields("roster", roster.nonce, joinIds),
+    rosterDigest: hashFields("roster", roster.nonce, joinIds, signatures),
     signingKeys: headers.map((header) => header.signingKey),
   };
   const threshold = computeThreshold(headers.length);

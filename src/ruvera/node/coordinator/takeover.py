@@ -76,6 +76,7 @@ class Polling(RoundStage):
         self._is_searching = False
         self._next_search_age_s = 0.0
         self._next_broadcast_age_s = FIRST_BROADCAST_AGE_S
+        self._has_broadcast = False
 
     def build_request(self, voter: int) -> bytes | None:
         return self._request
@@ -111,7 +112,7 @@ class Polling(RoundStage):
             self.round.enter_stage(Certifying(self.round, replication, confirmations))
             return
         is_idle = idle_s >= POLL_IDLE_S
-        may_broadcast = is_idle or self._next_broadcast_age_s == FIRST_BROADCAST_AGE_S
+        may_broadcast = is_idle or not self._has_broadcast
         if may_count and self._recovered_roster is not None and self._can_resume():
             self._resume_dealing(self._recovered_roster)
         elif (self._can_dissolve() and (is_idle or self._is_certificate_impossible())) or (
@@ -123,6 +124,7 @@ class Polling(RoundStage):
             # A broadcast restarts the gateways' ATTACH_INTERVAL_S, so the gaps must be longer.
             gap_s = max(age_s, PEER_TIMEOUT_S) + PEER_TIMEOUT_S
             self._next_broadcast_age_s = age_s + min(gap_s, DEVICE_TIMEOUT_S)
+            self._has_broadcast = True
             if not self._holders:  # The cluster was adopted, so no gateway attaches its voters.
                 self.round.rosters.broadcast_roster(self.round.cluster_id)
 

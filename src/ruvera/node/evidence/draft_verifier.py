@@ -5,25 +5,26 @@ from functools import partial
 
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
-from ruvera.protocol.evidence import VerifiedDraft, decode_draft, verify_draft_proofs
-from ruvera.protocol.frames import Join
+from ruvera.protocol.evidence import PriorChecks, VerifiedDraft, decode_draft, verify_draft_proofs
 from ruvera.protocol.roster import find_join_key
 
 
-def create_draft_job(context: NodeContext, data: bytes) -> Callable[[], VerifiedDraft]:
+def create_draft_job(
+    context: NodeContext, cluster_id: bytes, data: bytes, *, has_verified_deals: bool = False
+) -> Callable[[], VerifiedDraft]:
     """Return the job that verifies the draft `data`. Its result needs `verify_draft_currency`."""
     if (election_key := context.state.election_key) is None:
         raise VerificationError("a draft arrived before the election key")
     draft, electorate = decode_draft(data), context.electorate
-    voter_keys = {header: find_join_key(electorate, header) for header in draft.headers}
-    headers = dict(enumerate(draft.headers, 1))
-    joins = (
-        Join(headers[item.position], item.ballot)
-        for item in draft.dealers
-        if item.position in headers
+    cluster = context.state.open_clusters.get(cluster_id)
+    prior_checks = PriorChecks(
+        context.select_verified_joins(draft.list_joins()),
+        None if cluster is None else cluster.opening,
+        has_verified_deals,
     )
-    verified_joins = context.select_verified_joins(joins)
-    arguments = (context.manifest, election_key, data, voter_keys.__getitem__, verified_joins)
+    headers = prior_checks.list_unattested_headers(draft)
+    voter_keys = {header: find_join_key(electorate, header) for header in headers}
+    arguments = (context.manifest, election_key, data, voter_keys.__getitem__, prior_checks)
     return partial(verify_draft_proofs, *arguments)
 
 

@@ -80,7 +80,10 @@ class EvidenceReplication:
         return pack_signatures(self._permits.values()) if is_enough else b""
 
     def start_verification(self, on_verdict: Callable[[bool], None]) -> None:
-        """Compute `verified_draft` by a job, and pass `on_verdict` whether the draft is valid."""
+        """Compute `verified_draft` by a job, and pass `on_verdict` whether the draft is valid.
+
+        The caller has built the draft from deals whose signatures it verified.
+        """
 
         def handle_result(result: VerifiedDraft | VerificationError) -> None:
             try:
@@ -94,9 +97,10 @@ class EvidenceReplication:
                 on_verdict(True)
 
         try:
-            self._context.runtime.run_job(
-                create_draft_job(self._context, self._draft), handle_result
+            job = create_draft_job(
+                self._context, self._cluster_id, self._draft, has_verified_deals=True
             )
+            self._context.runtime.run_job(job, handle_result)
         except VerificationError as error:
             handle_result(error)
 

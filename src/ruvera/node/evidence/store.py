@@ -46,7 +46,7 @@ PART_OVERHEAD_BYTES = 1024
 
 def verify_cluster_draft(context: NodeContext, cluster_id: bytes, data: bytes) -> VerifiedDraft:
     """Verify that `data` is a valid draft of `cluster_id`."""
-    draft = create_draft_job(context, data)()
+    draft = create_draft_job(context, cluster_id, data)()
     verify_draft_currency(context, cluster_id, draft)
     return draft
 
@@ -151,7 +151,9 @@ class EvidenceStore:
     ) -> Callable[[], VerifiedDraft | Subtotal] | None:
         """Return the next verification that the reply to `message` needs, if any."""
         if draft.verified is None:
-            return create_draft_job(self._context, draft.data) if message.should_attest else None
+            if not message.should_attest:
+                return None
+            return create_draft_job(self._context, message.cluster_id, draft.data)
         completion = message.completion
         if completion is None or compute_completion_digest(completion) in draft.attestations:
             return None
