@@ -39,10 +39,14 @@ run_and_copy_report() {
     ruvera "$@" --election election --output output
 }
 
+PYTHONPATH=$(realpath "$(dirname "$0")/..")
+export PYTHONPATH
 mkdir -p "$RUN_DIRECTORY" "$REPORT_DIRECTORY"
 cd "$RUN_DIRECTORY"
 ruvera fleet stamp --prepared "$PREPARED" --opens-at "$OPENS_AT" \
     --close-s "$CLOSE_S" --grace-s "$GRACE_S" --output election
+python -m benchmarks.host_sampler election "$REPORT_DIRECTORY/host.jsonl" "$1" "${2:-}" \
+    >"$REPORT_DIRECTORY/sampler.log" 2>&1 &
 case $1 in
 server)
     arguments=(server --election election --keys "$PREPARED/keys/$2" --data data)

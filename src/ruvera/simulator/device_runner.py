@@ -21,14 +21,14 @@ from ruvera.simulator.checker import StoredBallot
 from ruvera.simulator.election_setup import derive_credential
 from ruvera.simulator.history import DeviceHistory
 from ruvera.simulator.link import DeviceLink, DeviceVanishedError
-from ruvera.simulator.report import DeviceRecord
+from ruvera.simulator.report import CastTimeline, DeviceRecord
 from ruvera.simulator.tasks import sleep_until
 from ruvera.simulator.workload import MIN_SLOW_RTT_MS, TraceRow, parse_choice
 
 # A member who stays this long is promised a receipt or the proof of a deposit.
 _MIN_STAY_S = 3
 _MIN_STAY_ROUND_TRIP_COUNT = 6
-_STEPS_BY_LAST_FRAME = {
+STEPS_BY_LAST_FRAME = {
     "hello": "connect",
     "roster": "join",
     "proposal": "deal",
@@ -113,6 +113,7 @@ async def run_device(
         frame_count=link.frame_count,
         byte_count=link.byte_count,
         share_sample=link.share_sample,
+        timeline=_build_timeline(history, link, start_s, lateness_s),
     )
 
 
@@ -153,9 +154,31 @@ def _compute_step_durations(
     history: DeviceHistory, link: DeviceLink, start_s: float
 ) -> dict[str, float]:
     """Return the duration of each step, for a device that completed all of them in one attempt."""
-    has_all_frames = _STEPS_BY_LAST_FRAME.keys() <= link.frame_times_s.keys()
+    has_all_frames = STEPS_BY_LAST_FRAME.keys() <= link.frame_times_s.keys()
     if history.vanished or len(history.commitments) != 1 or not has_all_frames:
         return {}
-    times_s = [start_s + history.cast_s, *(link.frame_times_s[tag] for tag in _STEPS_BY_LAST_FRAME)]
+    times_s = [start_s + history.cast_s, *(link.frame_times_s[tag] for tag in STEPS_BY_LAST_FRAME)]
     durations_s = (end_s - begin_s for begin_s, end_s in pairwise(times_s))
-    return dict(zip(_STEPS_BY_LAST_FRAME.values(), durations_s, strict=True))
+    return dict(zip(STEPS_BY_LAST_FRAME.values(), durations_s, strict=True))
+
+
+def _build_timeline(
+    history: DeviceHistory, link: DeviceLink, start_s: float, lateness_s: float
+) -> CastTimeline | None:
+    if history.vanished or history.behavior != "honest":
+        return None
+    end_times_s = (link.frame_times_s.get(tag) for tag in STEPS_BY_LAST_FRAME)
+    return CastTimeline(
+        cast_s=round(history.cast_s, 1),
+        latency_ms=round(1000 * (history.finish_s - history.cast_s)),
+        lateness_ms=round(1000 * lateness_s),
+        round_trip_ms=round(1000 * link.round_trip_s),
+        server_name=link.last_server_name,
+        attempt_count=len(history.commitments),
+        connection_count=link.connection_count,
+        has_deposited=history.deposit_s is not None,
+        step_ends_ms=[
+            None if end_s is None else round(1000 * (end_s - start_s - history.cast_s))
+            for end_s in end_times_s
+        ],
+    )

@@ -40,6 +40,7 @@ _MAX_WAIT_FOR_CLOSE_S = 300
 _SHARD_POLLS_PER_SECOND = 100
 _LOOKUP_CONCURRENCY = 4
 _LOOKUP_TIMEOUT_S = 60
+_MAX_TIMELINE_COUNT = 25_000
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -85,13 +86,19 @@ async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) ->
     close_s = manifest.closes_at_s - manifest.opens_at_s
     violations = list(checker.check_devices(histories, ballots, close_s))
     devices = build_device_report(pool.records, pool.usages, ballots)
+    timelines = [record.timeline for record in pool.records if record.timeline]
     report = FleetReport(
         manifest_digest=manifest.digest.hex(),
         ballot_checksum=compute_ballot_checksum(
             {history.voter_index: ballots[history.voter_index] for history in counted}
         ),
         violations=limit_violations(violations),
-        content=ShardReport(options.shard, devices, dict(checker.count_selections(counted))),
+        content=ShardReport(
+            options.shard,
+            devices,
+            dict(checker.count_selections(counted)),
+            timelines[:: 1 + len(timelines) // _MAX_TIMELINE_COUNT],
+        ),
     )
     write_fleet_report(directory, report)
     return write_summary(directory, devices, None, violations)

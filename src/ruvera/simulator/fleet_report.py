@@ -18,7 +18,13 @@ from ruvera.errors import InputError
 from ruvera.simulator.checker import StoredBallot, Violation, check_tally
 from ruvera.simulator.history import write_json
 from ruvera.simulator.output import FLEET_REPORT_FILE, create_output_directory
-from ruvera.simulator.report import DeviceReport, ServerReport, add_counts, merge_device_reports
+from ruvera.simulator.report import (
+    CastTimeline,
+    DeviceReport,
+    ServerReport,
+    add_counts,
+    merge_device_reports,
+)
 from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.workload import Shard
 
@@ -27,11 +33,15 @@ _CHECKSUM_MODULUS = 2**256
 
 
 class ShardReport(msgspec.Struct, tag="shard"):
-    """One shard's measurements, and the `count_selections` of its counted devices."""
+    """One shard's measurements, and the `count_selections` of its counted devices.
+
+    `timelines` is an even sample of its connected honest devices.
+    """
 
     shard: Shard
     devices: DeviceReport
     counted_choices: dict[int, int]
+    timelines: list[CastTimeline] = msgspec.field(default_factory=list)
 
 
 class ObserverReport(msgspec.Struct, tag="observer"):

@@ -52,6 +52,7 @@ class DeviceLink:
     ) -> None:
         self.round_trip_s = round_trip_s
         self.connection_count = 0
+        self.last_server_name = ""
         self.frame_count = 0
         self.byte_count = 0
         # The Unix time of the first frame with each tag.
@@ -72,6 +73,7 @@ class DeviceLink:
         await asyncio.sleep(self.round_trip_s)
         connection = await self._connector(server)
         self.connection_count += 1
+        self.last_server_name = server.name
         try:
             await asyncio.sleep((CONNECT_ROUND_TRIP_COUNT - 1) * self.round_trip_s)
         except asyncio.CancelledError:

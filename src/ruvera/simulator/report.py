@@ -15,6 +15,20 @@ DRIVER_LATE = "driver_late"
 DEPOSITED = "deposited"
 
 
+class CastTimeline(msgspec.Struct, array_like=True, gc=False):
+    """Where one cast's time went. `step_ends_ms` counts from the cast to each step's first end."""
+
+    cast_s: float
+    latency_ms: int
+    lateness_ms: int
+    round_trip_ms: int
+    server_name: str
+    attempt_count: int
+    connection_count: int
+    has_deposited: bool
+    step_ends_ms: list[int | None]
+
+
 class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     """One device's history and measurements.
 
@@ -35,6 +49,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     has_stayed: bool = True
     is_started_after_grace: bool = False
     share_sample: bytes = b""
+    timeline: CastTimeline | None = None
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
