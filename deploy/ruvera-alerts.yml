@@ -61,6 +61,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.code }}; run `ruvera status`, and tell the officer."
+      - alert: RuveraEvidenceBacklog
+        expr: max(ruvera_evidence_backlog_seconds) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Evidence has lacked a fragment for {{ $value | humanizeDuration }}; replace no disk, and run `ruvera status`."
       - alert: RuveraOverloaded
         expr: ruvera_overloaded == 1
         for: 1m

@@ -82,7 +82,8 @@ def test_fragments_replace_every_full_copy(ledger, write_directory, record_write
         write_directory(name, ledger.log, len(ledger.log), has_evidence=False)
     evidence = list(map(decode_evidence, record_writer.evidence_by_cluster.values()))
     for items in (evidence[:2], evidence[2:]):
-        root, fragments = code.encode_segment(items, 0)
+        encoding = code.encode_segment(items, 0)
+        root, fragments = encoding.root, list(encoding.fragments)
         fragments[0] = replace(fragments[0], data=bytes(len(fragments[0].data)))
         for name, fragment in zip(names, fragments, strict=True):
             with closing(BlockingStorage(Path(name), ledger.manifest.digest)) as storage:

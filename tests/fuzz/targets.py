@@ -224,7 +224,7 @@ def fuzz_fragments(rng: Random) -> Iterator[None]:
     evidence = [Evidence(rng.randbytes(100), rng.randbytes(20)) for _ in range(2)]
     root, fragments = code.encode_segment(evidence, 0)
     while True:
-        original, *others = rng.sample(fragments, fragments[0].threshold)
+        original, *others = rng.sample(list(fragments), fragments[0].threshold)
         with suppress(VerificationError):
             fragment = decode_fragment(mutate_input(encode(original), rng))
             code.verify_fragment(fragment, root)

@@ -1,5 +1,6 @@
 """The erasure code of evidence, from one server to the manifest's limit."""
 
+import tracemalloc
 from random import Random
 from types import SimpleNamespace
 
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 
 from ruvera.errors import VerificationError
 from ruvera.protocol.evidence import Evidence
-from ruvera.protocol.fragments import ErasureCode
+from ruvera.protocol.fragments import MAX_STRIPE_BYTES, ErasureCode
 
 EVIDENCE = [Evidence(Random(seed).randbytes(3000 + seed), b"completion") for seed in range(3)]
 
@@ -38,11 +39,34 @@ def test_honest_servers_of_any_quorum_restore_the_segment(server_count, absent_s
 
 def test_fragments_of_200_servers_take_twice_the_segment():
     code, evidence = ErasureCode(create_manifest(200)), [Evidence(bytes(2**20), b"")]
-    fragments = code.encode_segment(evidence, 0).fragments
+    fragments = list(code.encode_segment(evidence, 0).fragments)
     assert fragments[0].threshold == 99
     assert sum(len(item.data) + len(item.proof) for item in fragments) < 2.1 * 2**20
     with pytest.raises(VerificationError, match="98 fragments are fewer than 99"):
         code.decode_segment(fragments[:98] + fragments[:1])
+
+
+@pytest.mark.parametrize(("server_count", "absent_count"), [(1, 0), (8, 0), (200, 50), (200, 97)])
+def test_stripes_change_no_fragment(server_count, absent_count, monkeypatch):
+    code = ErasureCode(create_manifest(server_count))
+    expected_root, expected_fragments = code.encode_segment(EVIDENCE, absent_count)
+    monkeypatch.setattr("ruvera.protocol.fragments.MAX_STRIPE_BYTES", 50 * server_count)
+    root, fragments = code.encode_segment(EVIDENCE, absent_count)
+    assert (root, list(fragments)) == (expected_root, list(expected_fragments))
+    assert code.decode_segment(list(fragments)[-fragments[0].threshold :]) == EVIDENCE
+
+
+def test_memory_for_the_largest_set_is_bounded_at_a_bare_quorum():
+    code, evidence = ErasureCode(create_manifest(200)), [Evidence(Random(0).randbytes(2**22), b"")]
+    tracemalloc.start()
+    try:
+        root, fragments = code.encode_segment(evidence, 97)
+        code.verify_fragment(fragments[150], root)
+        assert code.decode_segment([fragments[150], fragments[199]]) == evidence
+        assert tracemalloc.get_traced_memory()[1] < 5 * MAX_STRIPE_BYTES
+    finally:
+        tracemalloc.stop()
+    assert fragments.byte_count < 2**22 + 100
 
 
 @pytest.mark.parametrize(

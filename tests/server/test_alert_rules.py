@@ -83,3 +83,9 @@ async def test_alerts_follow_the_loss_of_servers(deployment, tmp_path):
 )
 def test_condition_fires_its_alert(tmp_path, series, expected_name):
     check_alerts(tmp_path, {"ruvera_has_quorum": 1, series: 1}, [expected_name])
+
+
+@pytest.mark.parametrize(("age_s", "expected_names"), [(9, []), (61, ["EvidenceBacklog"])])
+def test_old_evidence_backlog_fires_an_alert(tmp_path, age_s, expected_names):
+    samples = {"ruvera_has_quorum": 1, "ruvera_evidence_backlog_seconds": age_s}
+    check_alerts(tmp_path, samples, expected_names)

@@ -15,13 +15,13 @@ from ruvera.crypto.hashing import DIGEST_SIZE
 from ruvera.errors import VerificationError
 
 EMPTY_ROOT = sha256().digest()
-_LEAF_PREFIX = b"\x00"
+LEAF_PREFIX = b"\x00"
 _NODE_PREFIX = b"\x01"
 
 
 def hash_leaf(data: bytes, hash_size: int = DIGEST_SIZE) -> bytes:
     """Return the leaf hash of `data`."""
-    return sha256(_LEAF_PREFIX + data).digest()[:hash_size]
+    return sha256(LEAF_PREFIX + data).digest()[:hash_size]
 
 
 def compute_root(leaf_hashes: Sequence[bytes]) -> bytes:

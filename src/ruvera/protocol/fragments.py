@@ -5,14 +5,19 @@ fragments restore a segment. Its field has 256 elements. With more servers than 
 the same fragment, and the threshold shrinks by that factor.
 
 A Merkle root covers each fragment's threshold and data, so a fragment verifies by itself.
+
+Near a bare quorum, the fragments together are 100 times their segment. The code works on each byte
+offset separately, so it then runs in stripes, and a fragment is computed again when it is needed.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
+from hashlib import sha256
+from itertools import chain
 from math import ceil
 from typing import TYPE_CHECKING, NamedTuple
 
-from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_inclusion
+from ruvera.crypto.merkle import LEAF_PREFIX, MerkleTree, hash_leaf, verify_inclusion
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.evidence import Evidence
@@ -22,7 +27,10 @@ if TYPE_CHECKING:
     from pyeclib.ec_iface import ECDriver
 
 MAX_FRAGMENT_COUNT = 256
+# Of all fragments together.
+MAX_STRIPE_BYTES = 16 * 2**20
 _LENGTH_SIZE = 4
+_FIELD_SIZE = 256
 
 
 class Fragment(Record, frozen=True):
@@ -34,11 +42,47 @@ class Fragment(Record, frozen=True):
     proof: bytes
 
 
+class SegmentFragments:
+    """The `count` fragments of a segment with the equal `parts`, by index.
+
+    `byte_count` is the memory that it retains.
+    """
+
+    def __init__(self, parts: list[bytes], count: int) -> None:
+        self._threshold, self._count = len(parts), count
+        hashes = [sha256(LEAF_PREFIX + len(parts).to_bytes(2)) for _ in range(count)]
+        self._blocks = parts
+        for stripe in _iterate_stripes(parts, count):
+            blocks = _encode_parts(stripe, count)
+            for leaf_hash, block in zip(hashes, blocks, strict=True):
+                leaf_hash.update(block)
+            if len(stripe[0]) == len(parts[0]):
+                self._blocks = blocks
+        self._tree = MerkleTree(leaf_hash.digest() for leaf_hash in hashes)
+        self.root = self._tree.get_root(count)
+        self.byte_count = sum(map(len, self._blocks))
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __getitem__(self, index: int) -> Fragment:
+        proof = self._tree.prove_inclusion(index, self._count)
+        data = self._blocks[index] if index < len(self._blocks) else self._compute_block(index)
+        return Fragment(index, self._threshold, data, proof)
+
+    def _compute_block(self, index: int) -> bytes:
+        """The library computes only all blocks at once, so this sums the products of one."""
+        tables, total = _compute_product_tables(self._threshold, self._count)[index], 0
+        for offset, part in zip(range(0, len(tables), _FIELD_SIZE), self._blocks, strict=True):
+            total ^= int.from_bytes(part.translate(tables[offset : offset + _FIELD_SIZE]))
+        return total.to_bytes(len(self._blocks[0]))
+
+
 class Encoding(NamedTuple):
-    """All `fragments` of a segment, by index."""
+    """All `fragments` of a segment, under their Merkle `root`."""
 
     root: bytes
-    fragments: list[Fragment]
+    fragments: SegmentFragments
 
 
 decode_fragment = Decoder[Fragment](Fragment, "fragment").decode
@@ -67,14 +111,9 @@ class ErasureCode:
         content = encode(evidence)
         size = ceil((_LENGTH_SIZE + len(content)) / threshold)
         segment = (len(content).to_bytes(_LENGTH_SIZE) + content).ljust(size * threshold, b"\0")
-        # The library's header has its version, which must not affect the root.
-        blocks = [item[-size:] for item in _create_driver(threshold, count).encode(segment)[:count]]
-        tree = MerkleTree(_hash_fragment(threshold, block) for block in blocks)
-        fragments = [
-            Fragment(index, threshold, block, tree.prove_inclusion(index, count))
-            for index, block in enumerate(blocks)
-        ]
-        return Encoding(tree.get_root(count), fragments)
+        parts = [segment[offset : offset + size] for offset in range(0, len(segment), size)]
+        fragments = SegmentFragments(parts, count)
+        return Encoding(fragments.root, fragments)
 
     def verify_fragment(self, fragment: Fragment, root: bytes) -> None:
         """Raise VerificationError unless `fragment` is under `root`."""
@@ -82,7 +121,7 @@ class ErasureCode:
             raise VerificationError(
                 f"a fragment needs data and a threshold from 1 to {self.fragment_count}"
             )
-        leaf_hash = _hash_fragment(fragment.threshold, fragment.data)
+        leaf_hash = hash_leaf(fragment.threshold.to_bytes(2) + fragment.data)
         verify_inclusion(leaf_hash, fragment.index, self.fragment_count, fragment.proof, root)
 
     def decode_segment(self, fragments: Collection[Fragment]) -> list[Evidence]:
@@ -90,14 +129,14 @@ class ErasureCode:
         shapes = {(item.threshold, len(item.data)) for item in fragments}
         if len(shapes) != 1:
             raise VerificationError(f"the fragments have {len(shapes)} shapes; expected 1")
-        [(threshold, size)] = shapes
+        [(threshold, _)] = shapes
         blocks = sorted({item.index: item.data for item in fragments}.items())[:threshold]
         if len(blocks) < threshold:
             raise VerificationError(f"{len(blocks)} fragments are fewer than {threshold}")
-        driver = _create_driver(threshold, self.fragment_count)
-        # The library's headers depend only on the sizes.
-        templates = driver.encode(bytes(size * threshold))
-        segment = driver.decode([templates[index][:-size] + block for index, block in blocks])
+        indexes, count = [index for index, _ in blocks], self.fragment_count
+        stripes = _iterate_stripes([block for _, block in blocks], count)
+        decoded_stripes = [_decode_parts(indexes, stripe, count) for stripe in stripes]
+        segment = b"".join(chain.from_iterable(zip(*decoded_stripes, strict=True)))
         length = int.from_bytes(segment[:_LENGTH_SIZE])
         return _decode_evidence_list(segment[_LENGTH_SIZE : _LENGTH_SIZE + length])
 
@@ -112,8 +151,32 @@ def check_erasure_coding() -> None:
         ) from error
 
 
-def _hash_fragment(threshold: int, data: bytes) -> bytes:
-    return hash_leaf(threshold.to_bytes(2) + data)
+def _iterate_stripes(blocks: list[bytes], fragment_count: int) -> Iterator[list[bytes]]:
+    width = MAX_STRIPE_BYTES // fragment_count
+    for offset in range(0, len(blocks[0]), width):
+        yield [block[offset : offset + width] for block in blocks]
+
+
+def _encode_parts(parts: list[bytes], count: int) -> list[bytes]:
+    # The library's header has its version, which must not affect the root.
+    items = _create_driver(len(parts), count).encode(b"".join(parts))
+    return [item[-len(parts[0]) :] for item in items[:count]]
+
+
+def _decode_parts(indexes: list[int], blocks: list[bytes], count: int) -> list[bytes]:
+    driver, size = _create_driver(len(blocks), count), len(blocks[0])
+    # The library's headers depend only on the sizes.
+    headers = [item[:-size] for item in driver.encode(bytes(size * len(blocks)))]
+    data = driver.decode([headers[i] + block for i, block in zip(indexes, blocks, strict=True)])
+    return [data[offset : offset + size] for offset in range(0, len(data), size)]
+
+
+@lru_cache(maxsize=1)
+def _compute_product_tables(threshold: int, count: int) -> list[bytes]:
+    """Return for each fragment the products of each part's coefficient with every byte value."""
+    size, values = threshold * _FIELD_SIZE, bytes(range(_FIELD_SIZE))
+    offsets = range(0, size, _FIELD_SIZE)
+    return _encode_parts([(bytes(offset) + values).ljust(size, b"\0") for offset in offsets], count)
 
 
 @lru_cache(maxsize=8)

@@ -35,8 +35,8 @@ class SegmentChecker:
 
     def get_fragment(self, root: bytes, index: int) -> Fragment | None:
         """Return a fragment of a segment that this server has encoded recently."""
-        fragments = self._encodings[root].fragments if root in self._encodings else []
-        return fragments[index] if index < len(fragments) else None
+        encoding = self._encodings.get(root)
+        return encoding.fragments[index] if encoding and index < len(encoding.fragments) else None
 
     def encode_segment(self, evidence: Sequence[Evidence], absent_count: int) -> bytes:
         """Return the root of the fragments of `evidence`, and cache them."""
@@ -59,8 +59,7 @@ class SegmentChecker:
         return context.identity.signing_key.sign(digest)
 
     def _count_cached_bytes(self) -> int:
-        sizes = (len(item.fragments[0].data) for item in self._encodings.values())
-        return self._code.fragment_count * sum(sizes)
+        return sum(item.fragments.byte_count for item in self._encodings.values())
 
     def _handle_request(self, sender: int, request: CheckSegment) -> None:
         context, entry = self._context, request.entry
