@@ -1,13 +1,12 @@
 """Answers the mirror routes of many servers from one process, with a ledger that was built before.
 
-Entries and checkpoints have real signatures, and evidence is filler with the committed digests.
 Each server has its own port and certificate, and only the copies that the holders' rule gives it.
 """
 
 import asyncio
 import ssl
 from bisect import bisect_right
-from collections import Counter, deque
+from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 from socket import socket
@@ -15,30 +14,21 @@ from time import monotonic, process_time
 
 import uvloop
 from aiohttp import web
-from msgspec.structs import replace
 
+from benchmarks.large_ledger import append_clusters, create_filler_evidence
 from ruvera.api import mirror_messages as messages
 from ruvera.api.evidence_batches import collect_batch
 from ruvera.consensus.catch_up import MAX_FETCH_ENTRIES, limit_record_bytes
 from ruvera.consensus.messages import MAX_FETCH_BYTES, LogRecord, ProvedCommit
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.consensus.tree import LogTree
-from ruvera.election.entries import ClusterOpened, Verdict, encode_entry, encode_verdict
 from ruvera.election.identity import CERTIFICATE_FILE, TLS_KEY_FILE, save_identity
-from ruvera.election.limits import compute_holder_count
 from ruvera.node.evidence.holders import HolderDirectory
-from ruvera.protocol.evidence import compute_draft_digest
 from ruvera.server.responses import build_binary_response
-from tests.support.ledgers import LedgerBuilder, add_signature, create_subtotal
+from tests.support.ledgers import LedgerBuilder
 
-CLUSTER_SIZE = 24
 ROUND_INTERVAL_S = 0.1
 ROUND_TRIP_S = 0.06
-
-
-def create_filler_evidence(cluster_id: bytes) -> messages.ClusterEvidence:
-    """Return parts with the sizes of CLUSTER_SIZE yes/no ballots."""
-    return messages.ClusterEvidence(cluster_id, cluster_id * 520, cluster_id * 32)
 
 
 class ScriptedFleet:
@@ -62,23 +52,10 @@ class ScriptedFleet:
         uvloop.run(self._serve_sockets(sockets, directory, pipe))
 
     def _append_rounds(self, cluster_count: int, round_size: int) -> None:
-        ledger, manifest, rng = self._ledger, self._ledger.manifest, self._ledger.rng
-        voters = deque(rng.sample(range(manifest.roll_size), cluster_count * CLUSTER_SIZE))
-        directory, verdict = HolderDirectory(manifest), encode_verdict(Verdict())
-        for ordinal in range(1, cluster_count + 1):
-            evidence = create_filler_evidence(cluster_id := rng.randbytes(32))
-            members = tuple(voters.pop() for _ in range(CLUSTER_SIZE))
-            others = rng.sample(range(manifest.server_count), compute_holder_count(manifest))
-            holders = tuple(sorted(others))
-            opening = ClusterOpened(cluster_id, others[0], members, holders)
-            opening = add_signature(ledger.election, opening, others[0])
-            ledger.append_payload(encode_entry(opening), verdict)
-            key = ledger.state.election_key
-            subtotal = create_subtotal(manifest, key, cluster_id, members, [7], rng)
-            subtotal = replace(subtotal, draft_digest=compute_draft_digest(evidence.draft))
-            entry = ledger.attest_subtotal(subtotal, 0, evidence.completion, holders)
-            self._holders[len(ledger.log)] = cluster_id, directory.list_holders(entry)
-            ledger.append_payload(encode_entry(entry), verdict)
+        ledger, directory = self._ledger, HolderDirectory(self._ledger.manifest)
+        for ordinal, entry in enumerate(append_clusters(ledger, cluster_count), 1):
+            holders = directory.list_holders(entry)
+            self._holders[len(ledger.log) - 1] = entry.subtotal.cluster_id, holders
             if ordinal % round_size == 0 or ordinal == cluster_count:
                 self.checkpoints.append(ledger.create_checkpoint())
 

@@ -7,6 +7,7 @@ Run from the repository root: python -m benchmarks.trustee_surge
 """
 
 import asyncio
+import gc
 from collections import Counter
 from contextlib import ExitStack
 from multiprocessing import get_context
@@ -19,8 +20,9 @@ from time import monotonic, process_time
 import click
 from msgspec.structs import replace
 
+from benchmarks.large_ledger import CLUSTER_SIZE
 from benchmarks.peak_memory import read_anonymous_bytes
-from benchmarks.scripted_fleet import CLUSTER_SIZE, ScriptedFleet
+from benchmarks.scripted_fleet import ScriptedFleet
 from ruvera.server.storage import open_storage
 from ruvera.simulator.processes import reserve_port
 from ruvera.trustee.http_network import open_http_network
@@ -82,6 +84,7 @@ class MeasuredTrustee(Trustee):
 
 def run_trustee(election: TestElection, directory: Path) -> None:
     """Run a trustee with the empty data directory `directory` until it holds everything."""
+    gc.freeze()  # The objects of the fleet are no part of a trustee.
     manifest, identity = election.manifest, election.trustee_identities[0]
     try:
         run_service(
