@@ -104,6 +104,18 @@ async def test_broadcast_arrives_in_order_with_the_certified_sender(mesh):
     assert all(items == expected for items in mesh.received.values())
 
 
+async def test_message_to_the_own_server_arrives_later_in_order_and_without_a_copy(mesh):
+    mesh.start_server(0)
+    data = bytes(100)
+    mesh.runtimes[0].broadcast([0], Payload(b"first"))
+    mesh.runtimes[0].send(0, Request())  # It has no handler, and is dropped.
+    mesh.runtimes[0].send(0, Payload(data))
+    assert mesh.received[0] == []
+    await wait_until(lambda: len(mesh.received[0]) == 2)
+    assert mesh.received[0] == [(0, b"first"), (0, data)]
+    assert mesh.received[0][1][1] is data
+
+
 async def test_message_sent_before_the_connection_exists_is_queued(mesh):
     mesh.start_server(0)
     mesh.start_server(1)

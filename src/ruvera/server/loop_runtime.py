@@ -78,8 +78,11 @@ class LoopRuntime:
         self._decoder = None
 
     def send(self, receiver_index: int, message: Record) -> None:
-        """Send `message` to one server, which may be this one."""
-        self.broadcast((receiver_index,), message)
+        """Send `message` to one server. A Record is immutable, so this server needs no copy."""
+        if receiver_index == self.server_index and type(message) in self._handlers:
+            self._loop.call_soon(self.dispatch_frame, receiver_index, message)
+        else:
+            self.broadcast((receiver_index,), message)
 
     def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
         """Send `message` to several servers, encoding it once."""
@@ -92,14 +95,14 @@ class LoopRuntime:
             else:
                 self._transport.send(receiver_index, payload)
 
-    def dispatch_frame(self, sender_index: int, payload: bytes | memoryview) -> None:
-        """Decode `payload` and pass it to the handler of its message type."""
+    def dispatch_frame(self, sender_index: int, payload: bytes | memoryview | Record) -> None:
+        """Pass `payload`, decoded if necessary, to the handler of its message type."""
         if self._is_closed:
             return
         try:
             if self._decoder is None:
                 self._decoder = Decoder(reduce(operator.or_, self._handlers), "peer message")
-            message = self._decoder.decode(payload)
+            message = payload if isinstance(payload, Record) else self._decoder.decode(payload)
             self._handlers[type(message)](sender_index, message)
         except VerificationError as error:
             logger.warning("dropped a message from server %d: %s", sender_index, error)
