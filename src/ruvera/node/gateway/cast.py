@@ -94,6 +94,11 @@ class Cast(Arrival):
         state = self._context.state
         return bool(self.hello.cluster_id or state.get_reserving_cluster(self.voter_index))
 
+    def is_attached(self, cluster_id: bytes, coordinator: int) -> bool:
+        """Return whether this cast already follows `cluster_id` on `coordinator`."""
+        relay = self.relay
+        return bool(relay and self.cluster_id == cluster_id and relay.coordinator == coordinator)
+
     def has_new_deal(self, cluster_id: bytes, now_s: float) -> bool:
         """Return whether the device first dealt in `cluster_id` too recently for any recovery."""
         is_new = self.hello.cluster_id is None and now_s - self.arrived_s < MAX_CONTACT_GAP_S

@@ -26,10 +26,12 @@ class Deadlines(Generic[ItemT]):
 
     def schedule_item(self, item: ItemT, due_s: float) -> None:
         """Make sure that `item` has a callback no later than one tick after `due_s`."""
-        if due_s == inf:
+        scheduled_tick = self._ticks.get(item, inf)
+        exact_tick = (due_s - self._origin_s) / TICK_INTERVAL_S
+        if scheduled_tick <= exact_tick:
             return
-        tick = max(ceil((due_s - self._origin_s) / TICK_INTERVAL_S), self._next_tick)
-        if self._ticks.get(item, inf) <= tick:
+        tick = max(ceil(exact_tick), self._next_tick)
+        if scheduled_tick <= tick:
             return
         self.discard_item(item)
         self._ticks[item] = tick

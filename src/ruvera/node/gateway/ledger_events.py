@@ -32,7 +32,9 @@ class LedgerEvents:
         casts_by_voter = self._casts.by_voter
         if casts_by_voter and isinstance(entry, entries.ClusterOpened) and verdict.is_accepted:
             for voter in sorted(casts_by_voter.keys() & entry.voter_indexes):
-                self._driver.advance_casts(casts_by_voter[voter])
+                for cast in list(casts_by_voter[voter]):
+                    if not cast.is_attached(entry.cluster_id, entry.coordinator):
+                        self._driver.advance_cast(cast)
 
     def _handle_subtotal(self, index: int, entry: entries.Entry, verdict: entries.Verdict) -> None:
         casts_by_voter = self._casts.by_voter

@@ -43,10 +43,13 @@ class TicketSender:
         silent_s = request_s + PEER_TIMEOUT_S / 2 + 2 * response_time_s
         is_changed, self._is_silent = self._is_silent != (now_s >= silent_s), now_s >= silent_s
         is_changed |= self._may_be_lost(now_s)
-        is_due = now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
-        is_lost = self._lobby not in context.replica.live_servers
-        is_lost |= self._has_root_moved()
-        if is_changed or is_due or is_lost or (self._is_routed() and not self._was_routed):
+        if (
+            is_changed
+            or now_s - self._sent_s >= TICKET_REFRESH_INTERVAL_S
+            or self._lobby not in context.replica.live_servers
+            or self._has_root_moved()
+            or (self._is_routed() and not self._was_routed)
+        ):
             self._send_ticket(now_s, is_changed)
         refresh_s = self._sent_s + TICKET_REFRESH_INTERVAL_S
         return min(refresh_s, self._probe_due_s, inf if self._is_silent else silent_s)

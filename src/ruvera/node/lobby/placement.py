@@ -87,8 +87,8 @@ class Placement:
         min_rate = SURGE_LOCAL_TICKET_RATE if self.is_surging() else LOCAL_TICKET_RATE
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._tickets.get_rate()
-        may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and not self.is_exempt()
-        self._was_local = may_be_local and ticket_rate >= min_rate
+        may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and runtime.server_index in workers
+        self._was_local = ticket_rate >= min_rate and may_be_local
         if runtime.rng.random() < self._compute_root_share(ticket_rate):
             return self._root
         if self.is_local:
@@ -220,8 +220,10 @@ class Placement:
 
     def is_surging(self) -> bool:
         """Return whether this is a large region with over twice its share of the planned peak."""
-        is_large = len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
-        return is_large and self.traffic.get_regional_cluster_rate() >= SURGE_CLUSTER_RATE
+        return (
+            self.traffic.get_regional_cluster_rate() >= SURGE_CLUSTER_RATE
+            and len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
+        )
 
     def _compute_root_share(self, ticket_rate: float) -> float:
         """Return the share of this gateway's tickets, `ticket_rate` a second, that the root needs.
