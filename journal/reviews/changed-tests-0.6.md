@@ -83,7 +83,7 @@ The leader that was deposed on slow disks is [K299](../bugs/k299-complaints-on-s
 
 ## The last changes
 
-A second model read these at a2fb120, and ran nothing. None of the remedies is applied yet.
+A second model read these at a2fb120, and ran nothing. [The remedies](#the-remedies) follow the table.
 
 | Change | Verdict | Remedy |
 | --- | --- | --- |
@@ -94,3 +94,26 @@ A second model read these at a2fb120, and ran nothing. None of the remedies is a
 | `_find_set` | Weaker: it trusts the server's state, and forgets released sets | Keep released sets for the check against clusters. |
 | The exclusion of postal voters | Slightly weaker: it trusts the server's marks | Use `election.marked_voters`. |
 | A fallback and its upgrade share a join | Narrowly weaker, by design | |
+
+### The remedies
+
+The author of the [recovery's wait for trustees](../decisions/recovery-waits-for-trustees.md) applied these. Nobody has checked them independently.
+
+| Check | Now |
+| --- | --- |
+| Thirty voters | At most 10 lack a receipt at 30 s. |
+| `reserve_dropped` | It counts only exclusive deposits that a branch recorded and the ledger lacks. It did not hide K310, whose seed failed with it. |
+| Voters at risk | A peer sum may overlap another sum only if a recovery dropped that very cluster, and began before the ledger opened the other. |
+| `_find_set` | It reads the monitor's ledger. A released set bars its voters from later sets and clusters, unless the operators waived the trustees, after which a third sum is a documented limit. |
+| Postal voters | Only those whom the harness's officer marked, and the ledger lists. |
+| Destroyed evidence | That path now runs the history check and the check of denials. Only the lack of a result is expected. |
+
+None of them failed on the product. These changes in the same commit are not stricter:
+
+| Change | Reason |
+| --- | --- |
+| `dropped` covers a member who left up to the promised stay after the resumption, not only until the recovery's end. | Seed 9300211: members who left 0.07 and 0.28 s after the resumption could not repeat their deposits. |
+| In the scenario `trustees`, a third of the recoveries wait for the trustees. The others waive them, as all did before, and are followed by twelve more members. | After a waiver, deposits can need a new reserve. No monitor excuses that. |
+| Seed 21's expected failure is a passing test, with 9300208 and 9300211, in which the operators wait. `t` trustees return after 20 to 60 s. | With the waiver and no further members, 21 and 9300208 cannot be counted by any rule. |
+| Each other test that recovers without running trustees passes the waiver. | That is the former behavior. |
+| The ledger monitor ignores a dropped branch that a server replays beyond the ledger's length. | Seed 9400032: it took those entries for new commits, and then blamed the leader. |

@@ -27,8 +27,8 @@ Interrupted blocks are not counted. One of them, from 9140000, had the failure o
 | 9140009 | A set with nine ballots that no peer sum has | Second devices deposited after a recovery had dropped their cluster: the known limit K19. The monitor now exempts those voters here too. It still checks each device against its own sums. | Limit |
 | 9141070 | No result | A recovery kept a subtotal and lost all its evidence, so the trustees' key part refused to decrypt, as documented. The scenario now requires that refusal. | Limit |
 | 9300113 | No open election 30 s after the faults healed, with honest servers | A cold start of all nine servers waits for one entry that only a mirror has shown. Cause not traced. | **Open** |
-| 9300208 | 8 connected depositors are uncounted, with honest servers | A recovery dropped the reserve, as below. Why `reserve_dropped` does not cover it is not traced. | **Open** |
-| 9300211 | 2 uncounted voters, with honest servers | A recovery dropped their deposits, and they left within 0.3 s of the resumption. `dropped` covers only those who left earlier, so the harness is probably too strict. | **Open** |
+| 9300208 | 8 connected depositors are uncounted, with honest servers | A recovery dropped their set, and a postal mark prevented its restoration | [A recovery waits for the trustees](../decisions/recovery-waits-for-trustees.md) |
+| 9300211 | 2 uncounted voters, with honest servers | A recovery dropped their deposits, and they left within 0.3 s of the resumption. The stopped trustees had them. | Likewise |
 
 The last three have no directed test yet.
 

@@ -262,7 +262,8 @@ def test_officer_restores_a_replaced_code_that_a_recovery_dropped(run_command, m
     with ExitStack() as stack:
         stack.callback(stop_servers)
         for server in manifest.servers[:4]:
-            output = run_command(f"recover {format_server_options(server.name)} --yes").stdout
+            options = format_server_options(server.name)
+            output = run_command(f"recover {options} --without-trustees --yes").stdout
             assert "restored from a backup" in output and "ruvera amend resume" in output
             assert output.index("--without-officer") < output.index("Consent recorded")
             arguments = f"server {format_server_options(server.name)} --listen {HOST}".split()

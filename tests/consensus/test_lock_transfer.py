@@ -234,7 +234,7 @@ def test_dropped_commit_halts_a_consenting_server_on_the_proofs_of_f_plus_one(ha
     heal_link = cluster.world.block_links([server], [prover])
     host = cluster.hosts[server]
     if has_consent:
-        record_recovery_consent(host.disk, cluster.manifest)
+        record_recovery_consent(host.disk, cluster.manifest, are_trustees_waived=True)
     host.start()
     cluster.world.run_for(20)
     assert "a later commit contradicts" in cluster.get_replica(server).describe_blocker()

@@ -70,7 +70,7 @@ def restore_snapshot(server):
 async def test_each_reporter_exposes_a_rollback_and_the_certificate_lists_it(tmp_path):
     def consent_to_recovery(server):
         directories = f"--keys {server.key_directory} --data {server.data_directory}"
-        run_ruvera(tmp_path, f"recover {OPTIONS} {directories} --yes")
+        run_ruvera(tmp_path, f"recover {OPTIONS} {directories} --without-trustees --yes")
 
     def is_reported(status):
         return [item.code for item in status.blocker_details] == ["rollback"]

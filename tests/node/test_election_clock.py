@@ -301,7 +301,7 @@ def test_recovery_by_a_bare_quorum_with_empty_disks_pauses_the_grace(empty_count
     for host in ceremony.hosts[:empty_count]:
         host.wipe_disk()
     for host in ceremony.hosts[:5]:
-        record_recovery_consent(host.disk, ceremony.election.manifest)
+        record_recovery_consent(host.disk, ceremony.election.manifest, are_trustees_waived=True)
         host.start()
     ceremony.wait_until_ready()
     ceremony.resume_voting()
@@ -317,7 +317,7 @@ def test_wait_for_the_officer_after_a_recovery_is_an_outage(crash_s):
     for host in ceremony.hosts:
         host.crash()
     for host in ceremony.hosts[:5]:
-        record_recovery_consent(host.disk, ceremony.election.manifest)
+        record_recovery_consent(host.disk, ceremony.election.manifest, are_trustees_waived=True)
         host.start()
     ceremony.wait_until_ready()
     leader = ceremony.wait_for_leader()

@@ -26,7 +26,7 @@ def recover_quorum(ceremony, waiver_count):
     for host in ceremony.hosts[:QUORUM]:
         host.crash()
         record_waiver_consent(host.disk, host.index < waiver_count)
-        record_recovery_consent(host.disk, ceremony.election.manifest)
+        record_recovery_consent(host.disk, ceremony.election.manifest, are_trustees_waived=True)
         host.start()
 
 

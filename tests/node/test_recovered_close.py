@@ -36,7 +36,9 @@ def recover_servers(ceremony, hosts, stale_count, may_discard_commits=False):
     for host in hosts[:stale_count]:
         host.restore_disk(ceremony.snapshots[host.index])
     for host in hosts:
-        record_recovery_consent(host.disk, ceremony.election.manifest, may_discard_commits)
+        record_recovery_consent(
+            host.disk, ceremony.election.manifest, may_discard_commits, are_trustees_waived=True
+        )
         host.start()
     ceremony.world.run_for(60)
     if (leader := ceremony.find_leader()) and leader.state.unconfirmed_recovery:
@@ -200,7 +202,9 @@ def test_open_election_resumes_from_empty_disks_only_if_a_quorum_discards_its_co
     for discard_count in (manifest.quorum - 1, manifest.quorum):
         for host in ceremony.hosts:
             host.crash()
-            record_recovery_consent(host.disk, manifest, host.index < discard_count)
+            record_recovery_consent(
+                host.disk, manifest, host.index < discard_count, are_trustees_waived=True
+            )
             host.start()
         ceremony.world.run_for(30)
         if discard_count < manifest.quorum:

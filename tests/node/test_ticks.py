@@ -97,7 +97,7 @@ def drop_statements(ceremony, hosts):
 
 def recover_hosts(ceremony, hosts):
     for host in hosts:
-        record_recovery_consent(host.disk, ceremony.election.manifest)
+        record_recovery_consent(host.disk, ceremony.election.manifest, are_trustees_waived=True)
         host.start()
     ceremony.wait_until_ready()
     ceremony.resume_voting()

@@ -208,12 +208,13 @@ async def test_recover_warns_of_a_new_directory_and_of_a_close_that_it_lacks(dep
         )
     )
     for is_first in (True, False):
-        flags = ["--discard-unavailable-commits"] * is_first
+        flags = ["--discard-unavailable-commits", "--without-trustees"] * is_first
         result = CliRunner().invoke(main, [*build_arguments("recover", options), "--yes", *flags])
         assert ("holds no ledger" in result.output) == is_first
         assert "has the first 9 entries, there will be no result" in result.output
         with closing(BlockingStorage(options.data_directory, manifest.digest)) as storage:
             assert LedgerStore(storage).read_discard_consent() == is_first
+            assert LedgerStore(storage).read_trustee_waiver() == is_first
 
 
 @pytest.fixture

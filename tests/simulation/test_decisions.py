@@ -68,7 +68,7 @@ def recover_from_disks(election, disks):
     for host, disk in zip(election.world.hosts, disks, strict=True):
         election.crash_server(host.index)
         host.restore_disk(disk)
-        record_recovery_consent(host.disk, election.manifest, True)
+        record_recovery_consent(host.disk, election.manifest, True, are_trustees_waived=True)
     election.ledger.start_recovery()
     for host in election.world.hosts:
         host.start()

@@ -306,7 +306,7 @@ def test_deposits_and_the_members_of_an_open_cluster_are_counted_after_a_recover
         election.crash_server(host.index)
     world.message_filters.pop()
     for host in world.hosts:
-        record_recovery_consent(host.disk, election.manifest)
+        record_recovery_consent(host.disk, election.manifest, are_trustees_waived=True)
         host.start()
     election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
     entry_count = len(election.ledger.entries)

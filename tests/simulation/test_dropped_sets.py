@@ -47,7 +47,7 @@ def recover_from_snapshots(election, snapshots, should_resume=True):
     for host in election.world.hosts:
         election.crash_server(host.index)
         host.restore_disk(snapshots[host.index])
-        record_recovery_consent(host.disk, election.manifest, True)
+        record_recovery_consent(host.disk, election.manifest, True, are_trustees_waived=True)
     for host in election.world.hosts:
         host.start()
     nodes = election.list_honest_nodes()

@@ -45,7 +45,7 @@ def test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits(has_ho
             election.crash_server(host.index)
             if host in backups:
                 host.restore_disk(backups[host])
-            record_recovery_consent(host.disk, election.manifest)
+            record_recovery_consent(host.disk, election.manifest, are_trustees_waived=True)
         election.ledger.start_recovery()
         for host in hosts:
             host.start()

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.harness import sparse_election
+from tests.simulation.harness import random_trustee_attacks, sparse_election
 from tests.simulation.harness.random_election import create_election, run_election
 from tests.simulation.run import run_seed
 
@@ -34,14 +34,19 @@ def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
     assert report.statistics["fault.recover_ledger"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K310: a restored set takes the reserve"
-)
-def test_fallback_depositors_are_counted_beside_a_restored_last_set() -> None:
-    failure = run_seed(21, scenario_name="trustees").failure
-    if failure is not None and "voters [2, 7] stayed, but are not counted" not in failure:
-        pytest.fail(failure)
-    assert failure is None
+@pytest.mark.parametrize("seed", [21, 9300208, 9300211])
+def test_recovery_waits_for_stopped_trustees_and_drops_no_ballot(seed: int) -> None:
+    with random_trustee_attacks.create_election(seed) as election:
+        election.recovery_case = random_trustee_attacks.RecoveryCase.WITH_TRUSTEES
+        random_trustee_attacks.run_election(election)
+        assert "restore_backups" in election.fault_names
+        assert election.timely_voter_counts.keys() == {"counted"}
+
+
+def test_set_is_restored_while_a_server_returns_to_the_dropped_branch() -> None:
+    report = run_seed(9400032, scenario_name="trustees")
+    assert report.failure is None
+    assert report.statistics["entry.SetRestored.accepted"]
 
 
 def test_seed_reproduces_in_a_process_with_another_hash_seed() -> None:

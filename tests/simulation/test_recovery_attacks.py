@@ -161,7 +161,9 @@ def test_former_leader_cannot_resume_a_dropped_log(source):
         )
         for host, snapshot in snapshots.items():
             host.restore_disk(snapshot)
-        record_recovery_consent(world.hosts[FIRST_LEADER].disk, election.manifest)
+        record_recovery_consent(
+            world.hosts[FIRST_LEADER].disk, election.manifest, are_trustees_waived=True
+        )
         world.hosts[FIRST_LEADER].start()
         operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")

@@ -39,7 +39,7 @@ def restart_servers(election, snapshots=None, *, has_consent):
             store.segments = copy(segments)
             host.restore_disk(disk)
         if has_consent:
-            record_recovery_consent(host.disk, election.manifest)
+            record_recovery_consent(host.disk, election.manifest, are_trustees_waived=True)
     election.ledger.start_recovery()
     for host in election.world.hosts:
         host.start()

@@ -1,5 +1,7 @@
 """Server faults at chosen steps. Times are virtual."""
 
+from contextlib import suppress
+
 import pytest
 
 from ruvera.consensus.messages import Submit
@@ -32,6 +34,11 @@ def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     wait_for_receipts_or_deposits(election, devices, timeout_s=30)
     remaining_s = deadline_s - election.world.now_s
     election.wait_until(lambda: election.get_state().ballot_count, remaining_s, "peer subtotal")
+    with suppress(TimeoutError):
+        election.world.run_until(
+            lambda: all(item.has_receipt for item in devices), deadline_s - election.world.now_s
+        )
+    assert sum(not item.has_receipt for item in devices) <= 10
     coordinator.resume()
     coordinator.start()
     finish_election(election)

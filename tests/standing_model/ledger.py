@@ -170,7 +170,7 @@ class Ledger:
             return False
         require_invariant(deposit.cheated_trustee is not None, "valid deposit voided")
         # A deposit that t trustees checked can be in the reserve, which then needs a refill.
-        self.has_reserve &= len(self.checks[deposit]) < self.threshold
+        self.has_reserve &= len(self.checks[deposit]) < self.threshold and not self.recovery_count
         del self.pending[deposit.voter]
         self.deleted_voters.add(deposit.voter)
         self.barred_keys.add((deposit.voter, deposit.code_version))
@@ -262,8 +262,10 @@ class Ledger:
         self.code_versions[voter] += 1
         return True
 
-    def _apply_recovered(self, _entry: Entry) -> bool:
-        self.awaits_officer, self.has_reserve = True, False
+    def _apply_recovered(self, entry: Entry) -> bool:
+        """With `has_proof`, the recovery has kept the trustees' copies."""
+        self.awaits_officer = True
+        self.has_reserve &= entry.has_proof
         self.recovery_count += 1
         for number in set(self.reservations.values()):
             self._apply_cluster_aborted(Entry("cluster_aborted", number))

@@ -54,6 +54,8 @@ LEDGER_MUTANTS = {
     "restore_replaces_deposit": "a restored set may replace a voter's pending deposit",
     "restore_after_deletion": "a restored set may have a voter whose last deposit was deleted",
     "cold_start_ignores_mirror": "a cold start does not ask the trustees",
+    "recovery_ignores_trustees": "a recovery does not wait for stopped trustees",
+    "recovery_hears_too_few": "a recovery waits for only t - 1 trustees",
 }
 TRUSTEE_MUTANTS = {
     "no_roll_check": "a trustee does not verify the joins against the roll",

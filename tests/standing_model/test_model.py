@@ -9,6 +9,9 @@ def test_design_satisfies_the_invariants():
     assert find_failure("", 150) is None
 
 
-@pytest.mark.parametrize("mutant", ["no_restoration", "restore_unproven_set", "no_certificate"])
+@pytest.mark.parametrize(
+    "mutant",
+    ["no_restoration", "restore_unproven_set", "recovery_ignores_trustees", "no_certificate"],
+)
 def test_mutant_violates_an_invariant(mutant):
     assert find_failure(mutant, 300) is not None

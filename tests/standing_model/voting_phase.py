@@ -29,6 +29,7 @@ class Trustee:
     is_running: bool = True
     confirmed_sets: dict[int, frozenset[int]] = field(default_factory=dict)
     set_counts: Counter = field(default_factory=Counter)
+    mirror_size: int = 0
 
 
 class VotingPhase:
@@ -59,7 +60,8 @@ class VotingPhase:
 
     def run_phase(self) -> None:
         rng = self._rng
-        has_truncations = rng.random() < 0.6
+        # Truncations are the recoveries whose operators have waived the trustees.
+        has_truncations, has_recoveries = (draw := rng.random()) < 0.6, draw >= 0.8
         weights_by_action = {
             self._open_cluster: rng.choice((1, 4)), self._end_cluster: 4, self._send_deposits: 14,
             self._run_trustees: 14, self._open_set: 14, self._replay_entry: 6,
@@ -69,6 +71,7 @@ class VotingPhase:
             self._withhold_upgrades: 0.2 * has_truncations,
             self._restore_set: rng.choice((0, 1, 6)) * has_truncations,
             self._restore_snapshots: 0.5 * has_truncations, self._recover_ledger: has_truncations,
+            self._recover_with_trustees: has_recoveries,
         }  # fmt: skip
         actions, weights = list(weights_by_action), list(weights_by_action.values())
         for action in rng.choices(actions, weights, k=rng.randint(20, STEP_COUNT)):
@@ -341,6 +344,7 @@ class VotingPhase:
         ledger = self.ledger
         running = [index for index, item in enumerate(self._trustees) if item.is_running]
         for index in running:
+            self._trustees[index].mirror_size = len(ledger.entries)
             self._check_deposits(index, loss_share)
         for number, members in list(ledger.open_sets.items()):
             confirmers = [index for index in running if self._confirm_set(index, number, members)]
@@ -436,6 +440,25 @@ class VotingPhase:
         self._recovery_count += 1
         if self._mutant == "forget_dropped_sets":
             self._trustees = [Trustee() for _ in self._trustees]
+
+    def _recover_with_trustees(self) -> None:
+        """Keep the longest copy of t trustees, of whom k - 1 lie or have lost their disks."""
+        rng, ledger, trustees = self._rng, self.ledger, self._trustees
+        answer_count = self._threshold - (self._mutant == "recovery_hears_too_few")
+        faulty_count = 2 * self._threshold - len(trustees) - 1
+        sizes = [item.mirror_size for item in rng.sample(trustees, answer_count - faulty_count)]
+        # Any quorum of servers has the last recovery.
+        entries = enumerate(ledger.entries, 1)
+        last_size = max((size for size, entry in entries if entry.kind == "recovered"), default=0)
+        size = rng.randint(last_size, len(ledger.entries))
+        size = max([size] if self._mutant == "recovery_ignores_trustees" else [size, *sizes])
+        self._replace_log([*ledger.entries[:size], Entry("recovered", has_proof=True)])
+        for trustee in trustees:
+            trustee.mirror_size = min(trustee.mirror_size, size)
+        self._coverage["recoveries with trustees"] += 1
+        self._recovery_count += 1
+        is_kept = self._released_sets.keys() <= self.ledger.used_ids
+        require_invariant(is_kept, "released set dropped")
 
     def _resume_voting(self) -> None:
         ledger = self.ledger

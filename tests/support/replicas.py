@@ -198,7 +198,9 @@ class ReplicaCluster:
         """Stop the servers, record their operators' consent to a recovery, and start them."""
         self.crash_servers(indexes)
         for index in indexes:
-            record_recovery_consent(self.hosts[index].disk, self.manifest, may_discard_commits)
+            record_recovery_consent(
+                self.hosts[index].disk, self.manifest, may_discard_commits, are_trustees_waived=True
+            )
         self.start_servers(indexes)
 
     def wait_until_honest_servers_agree(self, timeout_s: float) -> None:

@@ -43,7 +43,9 @@ def recover_servers(election, indexes=None, may_discard_commits=False, timeout_s
     for host in election.world.hosts:
         if indexes is None or host.index in indexes:
             election.crash_server(host.index)
-            record_recovery_consent(host.disk, election.manifest, may_discard_commits)
+            record_recovery_consent(
+                host.disk, election.manifest, may_discard_commits, are_trustees_waived=True
+            )
     start_servers(election, indexes)
     election.wait_until_open(timeout_s)
     node = election.list_honest_nodes()[0]

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from ruvera.consensus.mirror_slices import LedgerSlice
+from ruvera.consensus.startup.trustee_offers import TrusteeSignature
 from ruvera.serialization import Bytes32, Index, Record
 
 LEDGER_PATH = "/v1/mirror/ledger"
@@ -34,11 +35,15 @@ EvidenceBatch = Annotated[tuple[ClusterEvidence, ...], Meta(max_length=MAX_EVIDE
 
 
 class MirrorDemand(Record, frozen=True):
-    """What a server needs: a mirror's checkpoint, entries from `first_index` on, and evidence."""
+    """What a server needs: a mirror's checkpoint, entries from `first_index` on, and evidence.
+
+    A trustee signs its checkpoint together with `nonce`, unless that is empty.
+    """
 
     needs_checkpoint: bool
     first_index: Index | None
     cluster_ids: Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_DEMANDED_CLUSTER_COUNT)]
+    nonce: bytes = b""
 
 
 class MirrorUpload(Record, frozen=True):
@@ -50,3 +55,4 @@ class MirrorUpload(Record, frozen=True):
     token: Bytes32
     ledger_slice: LedgerSlice | None
     evidence: EvidenceBatch = ()
+    trustee_signature: TrusteeSignature | None = None

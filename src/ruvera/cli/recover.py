@@ -34,6 +34,12 @@ from ruvera.text.count_format import format_count
     is_flag=True,
     help="Give up committed entries that no reachable server supplies, and their ballots.",
 )
+@click.option(
+    "--without-trustees",
+    "are_trustees_waived",
+    is_flag=True,
+    help="Too few trustees can run: give up the ballots that only their copies hold.",
+)
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_ledger(
     election_directory: Path,
@@ -41,6 +47,7 @@ def recover_ledger(
     data_directory: Path,
     is_officer_waived: bool,
     may_discard_commits: bool,
+    are_trustees_waived: bool,
     is_confirmed: bool,
 ) -> None:
     """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
@@ -78,6 +85,16 @@ def recover_ledger(
                 "no progress for a minute, or if no reachable server offers them. Their receipted "
                 "ballots are not counted."
             )
+        if are_trustees_waived:
+            click.echo(
+                "Without the trustees' copies, the recovery can drop a set that they have summed. "
+                "Its voters, and all other waiting deposits, may then stay uncounted."
+            )
+        else:
+            click.echo(
+                f"Until the close, the recovery waits for {manifest.trustee_threshold} of the "
+                f"{manifest.trustee_count} trustees to run `ruvera trustee`, which has a copy."
+            )
         if is_officer_waived:
             click.echo(
                 f"Voting will not resume. If {manifest.quorum} operators pass --without-officer, "
@@ -92,7 +109,7 @@ def recover_ledger(
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
         record_waiver_consent(storage, is_officer_waived)
-        record_recovery_consent(storage, manifest, may_discard_commits)
+        record_recovery_consent(storage, manifest, may_discard_commits, are_trustees_waived)
     click.echo(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."

@@ -33,6 +33,7 @@ _LOCK_KEY = b"ledger/lock"
 _PROVENANCE_KEY = b"ledger/provenance"
 _MISSING_COMMIT_KEY = b"ledger/missing-commit"
 _DISCARD_CONSENT_KEY = b"ledger/discard-consent"
+_TRUSTEE_WAIVER_KEY = b"ledger/trustee-waiver"
 _MIRROR_TOKENS_KEY = b"ledger/mirror-tokens"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
@@ -200,6 +201,14 @@ class LedgerStore:
     def write_discard_consent(self, has_consent: bool) -> None:
         """Replace the value of `read_discard_consent`."""
         self._operations.append(Put(Table.METADATA, _DISCARD_CONSENT_KEY, bytes([has_consent])))
+
+    def read_trustee_waiver(self) -> bool:
+        """Return whether the last consent to a recovery waived the trustees' copies."""
+        return self._storage.get(Table.METADATA, _TRUSTEE_WAIVER_KEY) == bytes([True])
+
+    def write_trustee_waiver(self, is_waived: bool) -> None:
+        """Replace the value of `read_trustee_waiver`."""
+        self._operations.append(Put(Table.METADATA, _TRUSTEE_WAIVER_KEY, bytes([is_waived])))
 
     def read_mirror_tokens(self) -> tuple[bytes, ...]:
         """Return the value of the last `write_mirror_tokens`, or no tokens."""

@@ -43,7 +43,9 @@ class MirrorService:
 
     def handle_upload(self, upload: MirrorUpload) -> MirrorDemand:
         """Store what is needed of `upload`, or raise VerificationError."""
-        first_index = self._transfer.handle_slice(upload.token, upload.ledger_slice)
+        first_index = self._transfer.handle_slice(
+            upload.token, upload.ledger_slice, upload.trustee_signature
+        )
         for item in upload.evidence:
             self._repair.restore_copy(item.cluster_id, item.draft, item.completion)
         return self._build_demand(first_index)
@@ -59,4 +61,5 @@ class MirrorService:
         clusters = self._undemanded_clusters or sorted(missing)
         self._undemanded_clusters = clusters[MAX_DEMANDED_CLUSTER_COUNT:]
         cluster_ids = tuple(filter(missing.__contains__, clusters[:MAX_DEMANDED_CLUSTER_COUNT]))
-        return MirrorDemand(self._transfer.accepts_offers, first_index, cluster_ids)
+        transfer = self._transfer
+        return MirrorDemand(transfer.accepts_offers, first_index, cluster_ids, transfer.offer_nonce)

@@ -18,7 +18,7 @@ from ruvera.trustee.evidence_copy import EvidenceCopy
 from ruvera.trustee.ledger_copy import CommittedEntry, LedgerCopy
 from ruvera.trustee.ledger_follower import LedgerFollower
 from ruvera.trustee.network import MirrorNetwork
-from ruvera.trustee.server_repair import ServerRepair
+from ruvera.trustee.server_repair import OfferSigner, ServerRepair
 
 
 class MirrorListener(Protocol):
@@ -50,7 +50,7 @@ class MirrorStatus(Struct, frozen=True):
 
 
 class Mirror:
-    """`ledger` and `get_status` are available once `is_loaded`."""
+    """`ledger` and `get_status` are available once `is_loaded`. Trustees have `sign_offer`."""
 
     def __init__(
         self,
@@ -59,6 +59,7 @@ class Mirror:
         network: MirrorNetwork,
         rng: Random,
         listeners: Sequence[MirrorListener] = (),
+        sign_offer: OfferSigner | None = None,
     ) -> None:
         self.is_loaded = False
         self._manifest = manifest
@@ -66,6 +67,7 @@ class Mirror:
         self._network = network
         self._rng = rng
         self._listeners = listeners
+        self._sign_offer = sign_offer
 
     @property
     def is_current(self) -> bool:
@@ -122,7 +124,7 @@ class Mirror:
         self.ledger = ledger = LedgerCopy(manifest, storage, rng)
         await ledger.load_log()
         self._follower = LedgerFollower(manifest, ledger, network, rng, self._handle_commit)
-        self._repair = ServerRepair(manifest, ledger, storage, network)
+        self._repair = ServerRepair(manifest, ledger, storage, network, self._sign_offer)
         self._evidence = EvidenceCopy(
             manifest,
             ledger,

@@ -2,11 +2,15 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 from contextlib import suppress
+
+from msgspec.structs import replace
 
 from ruvera.api.evidence_batches import collect_batch, read_cluster_evidence
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
 from ruvera.consensus.mirror_slices import build_slice
+from ruvera.consensus.startup.trustee_offers import TrusteeSignature, compute_offer_digest
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.runtime import Storage
@@ -22,12 +26,20 @@ UPLOAD_SLICE_BYTES = 128 * 2**10
 # A server that hangs must free its slot well within the 60 s for which the others await entries.
 SLICE_TIMEOUT_S = 20.0
 
+# Signs a digest with a trustee's key.
+OfferSigner = Callable[[bytes], TrusteeSignature]
+
 
 class ServerRepair:
     """Each server has its own task, so that none delays another's."""
 
     def __init__(
-        self, manifest: Manifest, ledger: LedgerCopy, storage: Storage, network: MirrorNetwork
+        self,
+        manifest: Manifest,
+        ledger: LedgerCopy,
+        storage: Storage,
+        network: MirrorNetwork,
+        sign_offer: OfferSigner | None,
     ) -> None:
         # The servers that answered the last request, and so know that this mirror exists.
         self.reachable_servers: set[str] = set()
@@ -35,6 +47,7 @@ class ServerRepair:
         self._ledger = ledger
         self._storage = storage
         self._network = network
+        self._sign_offer = sign_offer
         # One of this many servers is honest, and the others fetch the entries from it.
         self._ledger_slots = asyncio.Semaphore(manifest.fault_limit + 1)
 
@@ -57,14 +70,17 @@ class ServerRepair:
             is_needed = demand.needs_checkpoint or demand.cluster_ids
             with suppress(OSError):  # Also if `server` no longer needs an upload.
                 if demand.needs_checkpoint:
-                    await self._upload_ledger(server, token)
+                    await self._upload_ledger(server, token, demand.nonce)
                 await self._upload_evidence(server, token, demand)
             await asyncio.sleep(RETRY_INTERVAL_S if is_needed else IDLE_INTERVAL_S)
 
-    async def _upload_ledger(self, server: ServerInfo, token: bytes) -> None:
+    async def _upload_ledger(self, server: ServerInfo, token: bytes, nonce: bytes) -> None:
         """Show the checkpoint, and then send the entries that are demanded."""
         log = self._ledger.log
         offer = self._build_offer(token)
+        if nonce and self._sign_offer is not None:
+            digest = compute_offer_digest(self._manifest.digest, nonce, offer.ledger_slice)
+            offer = replace(offer, trustee_signature=self._sign_offer(digest))
         if await self._send_slice(server, offer) is None:
             return
         async with self._ledger_slots:

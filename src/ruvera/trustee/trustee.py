@@ -9,6 +9,7 @@ from contextlib import suppress
 from itertools import chain
 from random import Random
 
+from ruvera.consensus.startup.trustee_offers import TrusteeSignature
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
@@ -50,7 +51,7 @@ class Trustee:
         key_environment: KeyEnvironment | None = None,
     ) -> None:
         index = find_trustee_index(manifest, identity)
-        self.mirror = Mirror(manifest, storage, network, rng, [self])
+        self.mirror = Mirror(manifest, storage, network, rng, [self], self._sign_offer)
         self._context = TrusteeContext(manifest, roll, identity, index, storage, network, rng)
         self._key_holder = (
             KeyHolder(self._context, self.mirror, key_environment) if key_environment else None
@@ -103,6 +104,10 @@ class Trustee:
             is_awaiting_paper=state.is_awaiting_paper,
             is_cancelled=state.cancellation_reason is not None,
         )
+
+    def _sign_offer(self, digest: bytes) -> TrusteeSignature:
+        context = self._context
+        return TrusteeSignature(context.index, context.identity.signing_key.sign(digest))
 
     async def _serve_branch(
         self, state: ElectionState, copy: DepositCopy, decisions: Decisions

@@ -1,22 +1,31 @@
 """The invariants of deposits and sets, from the devices' frames and the servers' commits."""
 
+from collections import defaultdict
 from collections.abc import Iterable
+from math import inf
 from typing import NamedTuple
 
 from ruvera.client.state_store import StateStore
+from ruvera.consensus.store import LedgerStore
 from ruvera.crypto.sharing import interpolate_vectors
 from ruvera.crypto.vector_sharing import sum_shares
 from ruvera.election.deposit_entries import (
+    ConflictReason,
+    DepositsRecorded,
+    DepositSummary,
     SetConfirmed,
     SetOpened,
     SetReleased,
+    SetRestored,
     compute_fallback_digest,
+    compute_members_digest,
 )
 from ruvera.election.entries import (
     ClusterAborted,
     ClusterOpened,
     Recovered,
     SubtotalCommitted,
+    Verdict,
     decode_entry,
 )
 from ruvera.errors import VerificationError
@@ -48,8 +57,15 @@ class ObservedDeposit(NamedTuple):
         return self.frame.public.join.header.voter_index
 
 
+def list_recorded_deposits(entry: DepositsRecorded, verdict: Verdict) -> list[DepositSummary]:
+    """Return the deposits of the accepted `entry` that `verdict` does not skip."""
+    conflicts = (item for item in verdict.conflicts if item.reason is not ConflictReason.RESERVED)
+    skipped_voters = {item.voter_index for item in conflicts}
+    return [item for item in entry.deposits if item.voter_index not in skipped_voters]
+
+
 class DepositMonitor:
-    """Raises ViolationError. It exempts the voters whose sums a recovery may have dropped."""
+    """Raises ViolationError. A sum may overlap an earlier one only if a recovery dropped that."""
 
     def __init__(self, election) -> None:
         self.deposits: dict[bytes, ObservedDeposit] = {}  # by digest
@@ -60,6 +76,8 @@ class DepositMonitor:
         self._exclusive_store_ids: set[int] = set()
         self._sets_by_voter: dict[int, OpenSet] = {}
         self._released_ids: set[bytes] = set()
+        self._opening_times_s: dict[bytes, float] = {}  # by the ID of a set or cluster
+        self._recorded_deposits: set[DepositSummary] = set()  # on any branch
         self._confirmations: set[tuple[bytes, int]] = set()
 
     def attach_node(self, node: TallyNode) -> None:
@@ -76,15 +94,20 @@ class DepositMonitor:
         def check_commit(index, entry, verdict) -> None:
             if verdict.is_accepted and isinstance(entry, SetConfirmed):
                 self._confirmations.add((entry.set_id, entry.trustee))
+            elif verdict.is_accepted and isinstance(entry, DepositsRecorded):
+                self._recorded_deposits.update(list_recorded_deposits(entry, verdict))
             elif verdict.is_accepted and isinstance(entry, ClusterOpened):
+                self._opening_times_s.setdefault(entry.cluster_id, self._election.world.now_s)
                 voters = {*entry.voter_indexes} - {*verdict.unreserved_voters}
-                self._check_reservations(node, index, voters)
+                self._check_reservations(index, voters)
             for open_set in node.context.state.deposits.open_sets.values():
                 if open_set.set_id not in self.sets:
-                    self._check_set(node, open_set)
+                    self._check_set(open_set)
 
         node.trustee_service.submit_entry = check_submission
-        node.context.machine.subscribe(check_commit, SetOpened, SetConfirmed, ClusterOpened)
+        node.context.machine.subscribe(
+            check_commit, DepositsRecorded, SetOpened, SetConfirmed, ClusterOpened
+        )
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
         """Check a device's frame against its earlier ones."""
@@ -96,22 +119,34 @@ class DepositMonitor:
 
     def check_sums(self) -> None:
         """Check the sets against every peer sum that the servers could have assembled."""
-        summed_voters: set[int] = set()
+        sums_by_voter: defaultdict[int, list[bytes]] = defaultdict(list)
+
+        def has_known_sum(voter: int, sum_id: bytes) -> bool:
+            return any(not self._is_dropped_before(x, sum_id) for x in sums_by_voter[voter])
+
         for cluster in self._list_peer_sums():
-            # After a recovery, only a voter's own device knows of a dropped sum.
-            voters = summed_voters & cluster.certified_voters
-            if voters and (voters := voters - self._election.list_voters_at_risk()):
-                raise ViolationError("P2", f"voters {sorted(voters)} are in two peer sums")
-            summed_voters |= cluster.certified_voters
-        summed_voters -= self._election.list_voters_at_risk()
-        for open_set in self.sets.values():
+            voters = cluster.certified_voters
+            if overlap := sorted(x for x in voters if has_known_sum(x, cluster.cluster_id)):
+                raise ViolationError("P2", f"voters {overlap} are in two peer sums")
+            for voter in voters:
+                sums_by_voter[voter].append(cluster.cluster_id)
+        for set_id, open_set in self.sets.items():
             members = (self.deposits[member.digest] for member in open_set.members)
             count = sum(
-                item.frame.public.is_exclusive and item.voter_index not in summed_voters
+                item.frame.public.is_exclusive and not has_known_sum(item.voter_index, set_id)
                 for item in members
             )
             if count < PROMISED_MIN_SET_SIZE:
                 raise ViolationError("P2", f"a set has only {count} ballots that no peer sum has")
+
+    def list_dropped_deposits(self) -> set[DepositSummary]:
+        """Return the deposits that were recorded, but that no entry of the ledger records now."""
+        return self._recorded_deposits - {
+            item
+            for _, entry, verdict in self._election.ledger.entries
+            if verdict.is_accepted and isinstance(entry, DepositsRecorded)
+            for item in list_recorded_deposits(entry, verdict)
+        }
 
     def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
         """Return whether the current disk of an honest server has a share of a deposit."""
@@ -125,6 +160,20 @@ class DepositMonitor:
     def _list_peer_sums(self) -> list[ObservedCluster]:
         clusters = self._election.privacy.clusters.values()
         return [item for item in clusters if item.certified_voters and item.is_sum_available]
+
+    def _is_dropped_before(self, cluster_id: bytes, sum_id: bytes) -> bool:
+        """Return whether a recovery dropped `cluster_id` before the ledger opened `sum_id`.
+
+        Only a voter's own device then knows of the first sum.
+        """
+        election, opening_s = self._election, self._opening_times_s.get(sum_id, -inf)
+        deals = (item for item in election.outcomes.deals if item.cluster_id == cluster_id)
+        dealt_s = next(deals).time_s
+        return any(
+            dealt_s < item.end_s and item.start_s <= opening_s
+            for item in election.ledger.recoveries
+            if cluster_id not in item.kept_clusters
+        )
 
     def _record_deposit(self, deposit: ObservedDeposit) -> None:
         public, voter = deposit.frame.public, deposit.voter_index
@@ -172,13 +221,14 @@ class DepositMonitor:
         )
         return commitment == decode_deposit_commitments(manifest, public)[0]
 
-    def _check_set(self, node: TallyNode, open_set: OpenSet) -> None:
+    def _check_set(self, open_set: OpenSet) -> None:
         self.sets[open_set.set_id] = open_set
+        self._opening_times_s[open_set.set_id] = self._election.world.now_s
         for member in open_set.members:
             voter, deposit = member.voter_index, self.deposits.get(member.digest)
             if deposit is None or deposit.voter_index != voter:
                 raise ViolationError("P7", f"a set has a deposit that voter {voter} did not send")
-            if self._find_set(node, voter):
+            if self._find_set(voter):
                 raise ViolationError("P3", f"voter {voter} is in two sets")
             self._sets_by_voter[voter] = open_set
         self._check_open_clusters(open_set)
@@ -203,15 +253,35 @@ class DepositMonitor:
         if overlap := sorted(counted_voters.union(*reservations.values())):
             raise ViolationError("P3", f"a set has the reserved or counted voters {overlap}")
 
-    def _find_set(self, node: TallyNode, voter: int) -> OpenSet | None:
-        """Return the last set of `voter`, unless a recovery dropped it from the log of `node`."""
-        open_set, state = self._sets_by_voter.get(voter), node.context.state
-        is_dropped = open_set and state.recoveries and not state.deposits.is_set(open_set.set_id)
-        return None if is_dropped else open_set
+    def _find_set(self, voter: int) -> OpenSet | None:
+        """Return the last set of `voter`, unless a recovery may drop it and has done so."""
+        if (open_set := self._sets_by_voter.get(voter)) is None:
+            return None
+        is_droppable = open_set.set_id not in self._released_ids or self._are_trustees_waived()
+        return None if is_droppable and self._is_set_dropped(open_set) else open_set
 
-    def _check_reservations(self, node: TallyNode, index: int, voters: Iterable[int]) -> None:
+    def _are_trustees_waived(self) -> bool:
+        disks = (disk for host in self._election.world.hosts for disk in host.list_disks())
+        return any(LedgerStore(disk).read_trustee_waiver() for disk in disks)
+
+    def _is_set_dropped(self, open_set: OpenSet) -> bool:
+        """Return whether the ledger has a recovery, and no entry that opens or restores the set."""
+        entries = [item[1:] for item in self._election.ledger.entries if item[2].is_accepted]
+        summaries = tuple(member.summary for member in open_set.members)
+        election_key = self._election.fetch_election_key().encode()
+        digest = compute_members_digest(
+            self._manifest.digest, election_key, open_set.recovery_digest, summaries
+        )
+        return any(isinstance(entry, Recovered) for entry, _ in entries) and not any(
+            verdict.members_digest == digest
+            or (isinstance(entry, SetRestored) and entry.deposits == summaries)
+            for entry, verdict in entries
+        )
+
+    def _check_reservations(self, index: int, voters: Iterable[int]) -> None:
         for voter in voters:
-            if (open_set := self._find_set(node, voter)) and open_set.opened_index < index:
+            open_set = self._find_set(voter)
+            if open_set and (open_set.opened_index < index or self._is_set_dropped(open_set)):
                 raise ViolationError("P2", f"a cluster reserves voter {voter} after its set")
 
     def _check_release(self, entry: SetReleased, count: int) -> None:

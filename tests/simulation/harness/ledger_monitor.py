@@ -56,6 +56,7 @@ class Recovery:
     """
 
     kept_clusters: set[bytes]
+    start_s: float
     end_s: float = inf
 
 

@@ -21,7 +21,8 @@ RECOVERY_DELAY_S = 120
 class Operators:
     """They back up each honest disk once it has the election key, and recover only if they must."""
 
-    def __init__(self, election: MaliciousElection) -> None:
+    def __init__(self, election: MaliciousElection, are_trustees_waived: bool = True) -> None:
+        self._are_trustees_waived = are_trustees_waived
         self._election, self._world, self._rng = election, election.world, election.rng
         self._hosts = election.list_honest_hosts()
         self._backups: dict[Host, dict[float, Disk]] = {host: {} for host in self._hosts}  # by time
@@ -92,7 +93,10 @@ class Operators:
     def _record_consent(self, host: Host) -> None:
         """A malicious server may never answer whether it has the lost commits."""
         election = self._election
-        record_recovery_consent(host.disk, election.manifest, bool(election.malicious_servers))
+        may_discard_commits = bool(election.malicious_servers)
+        record_recovery_consent(
+            host.disk, election.manifest, may_discard_commits, self._are_trustees_waived
+        )
 
     def _handle_tick(self) -> None:
         self._world.schedule(TICK_INTERVAL_S, self._handle_tick)

@@ -40,7 +40,7 @@ class TrusteeFaults:
         """Start every stopped trustee, and inject no more faults."""
         self._is_healed = True
         for trustee in self._election.trustees:
-            _start_trustee(trustee)
+            start_trustee(trustee)
 
     def _schedule_fault(self) -> None:
         delay_s = self._election.rng.expovariate(1 / self._mean_gap_s)
@@ -59,11 +59,12 @@ class TrusteeFaults:
                 trustee.host.wipe_disk()
             elif action == "restore" and trustee in self._stale_trustees:
                 trustee.host.restore_disk(rng.choice(self._snapshots[trustee]))
-            election.world.schedule(rng.uniform(0, duration_s), _start_trustee, trustee)
+            election.world.schedule(rng.uniform(0, duration_s), start_trustee, trustee)
         self._schedule_fault()
 
 
-def _start_trustee(trustee: SimulatedTrustee) -> None:
+def start_trustee(trustee: SimulatedTrustee) -> None:
+    """Start `trustee` unless it runs."""
     if trustee.host.runtime is None:
         trustee.start()
 

@@ -1,12 +1,12 @@
 """One election with failing trustees, malicious servers, and recoveries that can drop sets."""
 
 from contextlib import suppress
+from enum import Enum
 from functools import partial
 from math import inf
 from random import Random
 
 from ruvera.election.deposit_entries import (
-    ConflictReason,
     DepositsRecorded,
     DepositSummary,
     SetConfirmed,
@@ -15,7 +15,12 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.runtime import Table
 from ruvera.serialization import Record
-from tests.simulation.harness.final_checks import check_grace, finish_election
+from tests.simulation.harness.deposit_monitor import list_recorded_deposits
+from tests.simulation.harness.final_checks import (
+    check_device_histories,
+    check_grace,
+    finish_election,
+)
 from tests.simulation.harness.ledger_monitor import has_evidence
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import list_entries
@@ -27,6 +32,7 @@ from tests.simulation.harness.random_standing import (
     TrusteeFaults,
     add_members,
     corrupt_trustee,
+    start_trustee,
 )
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.violations import ViolationError
@@ -36,6 +42,18 @@ from tests.support.malicious_server import ALL_ATTACKS
 GRACE_S = 30
 # Each server count with its f.
 SIZES = ((5, 1), (5, 1), (5, 1), (6, 1), (9, 2))
+
+
+# The members who began before the close, and cast after a recovery without the trustees.
+LATE_MEMBER_COUNT = 12
+
+
+class RecoveryCase(Enum):
+    """Whether the operators wait for the stopped trustees, and whether a set is sure to be lost."""
+
+    WITH_TRUSTEES = "with_trustees"
+    WITHOUT_TRUSTEES = "without_trustees"
+    DROPPED_SET = "dropped_set"
 
 
 class TrusteeAttackElection(MaliciousElection):
@@ -52,6 +70,7 @@ class TrusteeAttackElection(MaliciousElection):
         attacks = [attack for attack in ALL_ATTACKS if rng.random() < probability]
         self.trustee_count = rng.choice(TRUSTEE_COUNTS)
         self.has_trustee_key = rng.random() < 0.3
+        self.recovery_case = rng.choice(list(RecoveryCase))
         super().__init__(seed, server_count, servers, attacks, GRACE_S, fault_limit)
         self.start_trustees()
 
@@ -65,7 +84,9 @@ def run_election(election: TrusteeAttackElection) -> None:
     """Vote under faults, usually across a recovery, and require each depositor and each set."""
     rng, world, manifest = election.rng, election.world, election.manifest
     world.conditions.remote_delay_s = rng.uniform(0.005, 0.045)
-    injector, operators = DuplicateInjector(election), Operators(election)
+    is_waived = election.recovery_case is not RecoveryCase.WITH_TRUSTEES
+    is_set_dropped = election.recovery_case is RecoveryCase.DROPPED_SET
+    injector, operators = DuplicateInjector(election), Operators(election, is_waived)
     if election.malicious_servers:
         # A malicious gateway can delay a member beyond the promised stay.
         election.fault_intervals_s.append((0, inf))
@@ -76,7 +97,7 @@ def run_election(election: TrusteeAttackElection) -> None:
         election.fault_names.append("trustee_key")
     if rng.random() < 0.3:
         PostalOfficer(election)
-    has_recovery = rng.random() < 0.7
+    has_recovery = rng.random() < 0.7 or is_set_dropped
     # Across a recovery, a trustee that loses its disk counts like a malicious one.
     max_faulty_count = min(
         manifest.trustee_count - manifest.trustee_threshold, manifest.release_threshold - 1
@@ -90,7 +111,7 @@ def run_election(election: TrusteeAttackElection) -> None:
     _vote_under_faults(election, injector, create_trustee_faults(), rng.choice([0, 6, 15]))
     backup_s = world.now_s
     # A set opens early if the close is so far that the reserve is spare, or in the last minute.
-    if close_delay_s := rng.choice([None, None, 55, 55, 30]):
+    if close_delay_s := rng.choice([55, 30] if is_set_dropped else [None, None, 55, 55, 30]):
         election.schedule_close(close_delay_s)
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(24, 40))
     confirmed_ids: set[bytes] = set()
@@ -105,6 +126,9 @@ def run_election(election: TrusteeAttackElection) -> None:
         }
         _recover_ledger(election, operators, backup_s)
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(12, 30))
+    if has_recovery and is_waived:
+        # A dropped set may have spent the reserve, so the remaining deposits need a new one.
+        election.add_devices(LATE_MEMBER_COUNT, 1, clock_offset_s=-3600, vote_again_after_s=5)
     world.run_for(5)
     if election.has_trustee_key and _is_evidence_destroyed(election):
         if election.close_s > world.now_s:
@@ -152,24 +176,35 @@ def _vote_under_faults(
 
 
 def _recover_ledger(election: TrusteeAttackElection, operators: Operators, backup_s: float) -> None:
-    """A running trustee is a mirror, so only a recovery without any can drop a confirmed set."""
+    """A trustee is a mirror, so only a recovery that waives them all can drop a released set."""
     rng = election.rng
     trustees, start_s = election.trustees, election.world.now_s
-    for trustee in trustees if rng.random() < 0.8 else rng.sample(trustees, len(trustees) - 1):
+    is_set_dropped = election.recovery_case is RecoveryCase.DROPPED_SET
+    election.fault_names.append(election.recovery_case.value)
+    are_all_stopped = rng.random() < 0.8 or is_set_dropped
+    for trustee in trustees if are_all_stopped else rng.sample(trustees, len(trustees) - 1):
         trustee.crash()
-    if rng.random() < 0.7:
+    for index in sorted(election.malicious_servers) if is_set_dropped else ():
+        election.crash_server(index)  # Its disk would supply the set.
+        election.world.hosts[index].wipe_disk()
+        election.world.hosts[index].start()
+    if rng.random() < 0.7 or is_set_dropped:
         operators.restore_backups(backup_s)
     else:
         operators.lose_disks()
+    if election.recovery_case is RecoveryCase.WITH_TRUSTEES:
+        # Longer than the wait for a keyless mirror. The other trustees return after the recovery.
+        for trustee in rng.sample(trustees, election.manifest.trustee_threshold):
+            election.world.schedule(rng.uniform(20, 60), start_trustee, trustee)
     election.wait_until(lambda: not election.ledger.is_recovering, PROGRESS_TIMEOUT_S, "recovery")
     election.fault_intervals_s.append((start_s, election.world.now_s))
-    if rng.random() < 0.4:  # Members vote again before a trustee can restore their set.
+    # Members vote again before a trustee can restore their set.
+    if rng.random() < 0.4 and not is_set_dropped:
         for device in rng.sample(election.devices, rng.randint(1, 20)):
             election.add_leaving_devices(1, 2, voter_index=device.row.voter_index)
         election.world.run_for(rng.uniform(0, 10))
     for trustee in trustees:
-        if trustee.host.runtime is None:
-            trustee.start()
+        start_trustee(trustee)
 
 
 def _is_evidence_destroyed(election: TrusteeAttackElection) -> bool:
@@ -186,6 +221,7 @@ def _check_election_without_evidence(election: TrusteeAttackElection) -> None:
     election.fault_names.append("destroy_evidence")
     if election.get_state().counts:
         raise ViolationError("P5", "the trustees decrypted a subtotal without evidence")
+    check_device_histories(election, [])
     election.time.check_ticks()
     check_grace(election)
     election.deposits.check_sums()
@@ -200,9 +236,7 @@ def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) 
     last_digests: dict[int, bytes] = {}  # By voter, of the recorded deposits.
     for _, entry, verdict in election.ledger.entries:
         if verdict.is_accepted and isinstance(entry, DepositsRecorded):
-            conflicts = (x for x in verdict.conflicts if x.reason is not ConflictReason.RESERVED)
-            skipped_voters = {item.voter_index for item in conflicts}
-            deposits = (item for item in entry.deposits if item.voter_index not in skipped_voters)
+            deposits = list_recorded_deposits(entry, verdict)
             last_digests.update((item.voter_index, item.digest) for item in deposits)
 
     def has_other_deposit(item: DepositSummary) -> bool:

@@ -247,7 +247,7 @@ def recover_from_backups(election, backups):
     for host, backup in zip(election.world.hosts, backups, strict=True):
         election.crash_server(host.index)
         host.restore_disk(backup)
-        record_recovery_consent(host.disk, election.manifest)
+        record_recovery_consent(host.disk, election.manifest, are_trustees_waived=True)
     election.ledger.start_recovery()
     for host in election.world.hosts:
         host.start()
@@ -261,7 +261,7 @@ def recover_quorum(election):
     for host in election.world.hosts:
         election.crash_server(host.index)
     for host in election.world.hosts[:QUORUM]:
-        record_recovery_consent(host.disk, election.manifest)
+        record_recovery_consent(host.disk, election.manifest, are_trustees_waived=True)
         host.start()
     election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
 

@@ -108,7 +108,7 @@ class TrustMonitor(LedgerMonitor):
         checkpoints = [LedgerStore(host.disk).read_latest_checkpoint() for host in honest_hosts]
         self._surviving_size = max((item.size for item in checkpoints if item), default=0)
         if not self.is_recovering:
-            self.recoveries.append(Recovery(self._list_ended_clusters()))
+            self.recoveries.append(Recovery(self._list_ended_clusters(), self._world.now_s))
 
     def finish_recovery(self, node: TallyNode) -> None:
         """Require from now on that the commits of `node` are final."""
@@ -157,6 +157,12 @@ class TrustMonitor(LedgerMonitor):
             self.subtotals.append(entry)
 
     def _check_commit(self, node: TallyNode, index: int, entry: Entry, verdict: Verdict) -> None:
+        server = node.context.runtime.server_index
+        if server in self.servers_with_dropped_commits and index >= len(self._pairs):
+            # The dropped branch on its disk can be longer than the ledger.
+            [pair] = node.context.replica.read_entries(index, 1)
+            if self._is_replaying_dropped(node, index, pair):
+                return
         # A payload that does not decode reaches no listener, so earlier indexes may be new too.
         first_index = min(index, len(self._pairs))
         pairs = node.context.replica.read_entries(first_index, index + 1 - first_index)
@@ -169,7 +175,7 @@ class TrustMonitor(LedgerMonitor):
                 self._record_entry(pair_index, pair[0], entries.decode_verdict(pair[1]))
             elif pair != self._pairs[pair_index]:
                 if not self.is_recovering and self._is_replaying_dropped(node, pair_index, pair):
-                    self.servers_with_dropped_commits.add(node.context.runtime.server_index)
+                    self.servers_with_dropped_commits.add(server)
                     return
                 if not self.is_recovering:
                     raise ViolationError("P1", f"committed entry {pair_index} was replaced")

@@ -1,5 +1,6 @@
 """Which voters are promised to be counted, and which known limit explains a loss."""
 
+from ruvera.election.amendments import VotingResumed
 from ruvera.election.deposit_entries import DepositVoided, SetOpened
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.harness.election import SimulatedDevice, SimulatedElection
@@ -24,7 +25,7 @@ def classify_voters(election: SimulatedElection) -> dict[int, str]:
     """Return "counted" or the cause of the loss, for each voter who is promised to be counted."""
     state, devices = election.get_state(), [*election.reserve_devices, *election.devices]
     voters = {item.row.voter_index for item in devices if _has_stayed(election, item)}
-    voters.difference_update(state.amendments.postal_voters)
+    voters -= election.marked_voters.intersection(state.amendments.postal_voters)
     reserve_cause = _explain_short_reserve(election, len(voters))
     voters -= {item.row.voter_index for item in devices if item.row.behavior != "honest"}
 
@@ -68,8 +69,10 @@ def _explain_short_reserve(election: SimulatedElection, voter_count: int) -> str
 
 def _is_reserve_dropped(election: SimulatedElection) -> bool:
     """Return whether a last set lacked only the exclusive deposits that a recovery has dropped."""
-    state, observed_deposits = election.get_state(), election.deposits.deposits.values()
-    voters = {item.voter_index for item in observed_deposits if item.frame.public.is_exclusive}
+    state = election.get_state()
+    voters = {
+        item.voter_index for item in election.deposits.list_dropped_deposits() if item.is_exclusive
+    }
     dropped_count = sum(
         _may_be_dropped(election, devices)
         for voter in voters
@@ -81,11 +84,16 @@ def _is_reserve_dropped(election: SimulatedElection) -> bool:
 
 
 def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice]) -> bool:
-    """Return whether a recovery has dropped the ballot after the voter's last device had left."""
+    """Return whether a recovery has dropped the ballot and no device stayed to send it again."""
     if election.get_state().has_deposit(devices[0].row.voter_index):
         return False
     answered_devices = [item for item in devices if item.has_receipt or item.deposit_s is not None]
-    return bool(answered_devices) and any(
-        all(item.finish_s <= recovery.end_s for item in answered_devices)
-        for recovery in election.ledger.recoveries
+    if not answered_devices or not election.ledger.recoveries:
+        return False
+    entries = (item for item in election.ledger.entries if item[2].is_accepted)
+    resumptions_s = [time_s for time_s, entry, _ in entries if isinstance(entry, VotingResumed)]
+    resumption_s = max([election.ledger.recoveries[-1].end_s, *resumptions_s])
+    return all(
+        item.finish_s <= resumption_s + compute_promised_stay_s(item.row.rtt_ms)
+        for item in answered_devices
     )

@@ -11,6 +11,7 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import ProvedCommit
 from ruvera.consensus.mirror_slices import get_history
 from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS, OfferTable
+from ruvera.consensus.startup.trustee_offers import TrusteeOffers
 
 MIRROR_WAIT_S = 15.0
 # A mirror repeats a request to an unreachable server within 5 s.
@@ -25,6 +26,7 @@ class MirrorOffers:
     """The mirrors that have contacted this server, and their verified commits."""
 
     def __init__(self, context: ReplicaContext, peer_offers: OfferTable) -> None:
+        self.trustee_offers = TrusteeOffers(context)
         self._context = context
         self._peer_offers = peer_offers
         self._tokens = set(context.store.read_mirror_tokens())
@@ -41,6 +43,8 @@ class MirrorOffers:
     def is_collecting(self) -> bool:
         """Whether a mirror may have yet to show its checkpoint to this process."""
         context = self._context
+        if self.trustee_offers.is_collecting:
+            return True
         has_all = len(self._tokens) < MAX_TOKEN_COUNT and self._tokens <= self._answered_tokens
         # A server that may discard commits has often lost its tokens with its data.
         if context.is_ready or (has_all and not context.safety.may_discard_commits):
@@ -156,6 +160,8 @@ class MirrorOffers:
 
     def describe_blocker(self) -> str:
         """Say what this server expects of mirrors while `is_pending`."""
+        if self.trustee_offers.is_collecting:
+            return self.trustee_offers.describe_blocker()
         if (commit := self.find_missing_commit()) is None:
             return f"cold start: waiting up to {MIRROR_WAIT_S:.0f} s for the mirrors' checkpoints"
         return (

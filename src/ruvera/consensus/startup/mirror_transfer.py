@@ -13,6 +13,7 @@ from ruvera.consensus.mirror_slices import (
 from ruvera.consensus.safety import Prefix
 from ruvera.consensus.startup.lock_transfer import LockTransfer
 from ruvera.consensus.startup.mode import StartupMode
+from ruvera.consensus.startup.trustee_offers import TrusteeSignature
 from ruvera.crypto.merkle import EMPTY_ROOT
 
 logger = logging.getLogger(__name__)
@@ -34,6 +35,11 @@ class MirrorTransfer:
         """Whether this server has loaded its log, and has no leader."""
         return self._context.mode is not StartupMode.REPLAYING and not self._context.has_leader
 
+    @property
+    def offer_nonce(self) -> bytes:
+        """The nonce that a trustee signs with its checkpoint, or empty if none is awaited."""
+        return self._context.nonce if self._offers.trustee_offers.is_collecting else b""
+
     def build_slice(self, start: int) -> LedgerSlice | None:
         """Return the commits from `start` on, or None unless this server has caught up."""
         return build_slice(self._context.log, start) if self._context.is_ready else None
@@ -42,18 +48,22 @@ class MirrorTransfer:
         """Store that the mirror with `token` exists."""
         self._offers.register_token(token)
 
-    def handle_slice(self, token: bytes, ledger_slice: LedgerSlice | None) -> int | None:
+    def handle_slice(
+        self, token: bytes, ledger_slice: LedgerSlice | None, signature: TrusteeSignature | None
+    ) -> int | None:
         """Take a mirror's offer, and its entries if they are due, or raise VerificationError.
 
         Returns the index from which that mirror should upload entries now, if any.
         """
         if not self.accepts_offers:
             return None
+        if ledger_slice is not None:
+            verify_ledger_slice(self._verifier, ledger_slice)
+        self._offers.add_offer(token, None if ledger_slice is None else ledger_slice.commit)
+        if signature is not None:
+            self._offers.trustee_offers.add_offer(signature, ledger_slice)
         if ledger_slice is None:
-            self._offers.add_offer(token, None)
             return None
-        verify_ledger_slice(self._verifier, ledger_slice)
-        self._offers.add_offer(token, ledger_slice.commit)
         first_index = self._find_needed_index(ledger_slice)
         if first_index is not None and ledger_slice.first_index <= first_index:
             self._merge_slice(ledger_slice)

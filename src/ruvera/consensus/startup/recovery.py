@@ -38,10 +38,14 @@ def verify_stored_log(storage: Storage, manifest: Manifest, machine: StateMachin
 
 
 def record_recovery_consent(
-    storage: Storage, manifest: Manifest, may_discard_commits: bool = False
+    storage: Storage,
+    manifest: Manifest,
+    may_discard_commits: bool = False,
+    are_trustees_waived: bool = False,
 ) -> None:
     """Let the server of `storage`, which must be stopped, vote in a recovery until it rejoins."""
     store = LedgerStore(storage)
     store.write_metadata(replace(store.read_metadata(manifest), has_recovery_consent=True))
     store.write_discard_consent(may_discard_commits)
+    store.write_trustee_waiver(are_trustees_waived)
     store.flush_writes()
