@@ -6,6 +6,7 @@
 #   fleet_host.sh devices INDEX/COUNT (TRACE_FILE | option of ruvera trace ...)
 #   fleet_host.sh observer [--without-trustees]
 #
+# The actions kill-leader and pause-leader apply only to a server that leads at AT_S.
 # SERVER_WORKERS, if it is set, is passed to `ruvera server --workers`.
 set -euo pipefail
 : "${PREPARED:?}" "${OPENS_AT:?}" "${CLOSE_S:?}" "${GRACE_S:?}" "${RUN_DIRECTORY:?}" "${REPORT_DIRECTORY:?}"
@@ -21,12 +22,18 @@ start_process() {
     process_id=$!
 }
 
+is_leader() {
+    grep -E 'elected leader|stepped down|listening on' "$REPORT_DIRECTORY/server.log" | tail -n 1 | grep -q elected
+}
+
 run_with_faults() {
     start_process
     trap 'kill "$process_id"' EXIT
     for fault in "$@"; do
         IFS=: read -r action at_s duration_s <<<"$fault"
         sleep_until "$at_s"
+        if [[ $action == *-leader ]] && ! is_leader; then continue; fi
+        action=${action%-leader}
         if [[ $action == kill ]]; then kill -KILL "$process_id"; else kill -STOP "$process_id"; fi
         sleep_until "$((at_s + duration_s))"
         if [[ $action == kill ]]; then start_process; else kill -CONT "$process_id"; fi
@@ -39,7 +46,7 @@ run_and_copy_report() {
     ruvera "$@" --election election --output output
 }
 
-PYTHONPATH=$(realpath "$(dirname "$0")/..")
+PYTHONPATH=$(realpath "$(dirname "$0")/..")${PYTHONPATH:+:$PYTHONPATH}
 export PYTHONPATH
 mkdir -p "$RUN_DIRECTORY" "$REPORT_DIRECTORY"
 cd "$RUN_DIRECTORY"
