@@ -99,20 +99,18 @@ class PeerKeys:
 
     def compute_round_macs(self, digest: bytes) -> bytes:
         """Return this server's MAC of `digest` for each server, in the order of their indexes."""
-        signer, receivers = self._server_index, range(self._manifest.server_count)
-        return b"".join([self._compute_round_mac(peer, signer, digest) for peer in receivers])
+        data, receivers = self._server_index.to_bytes(2) + digest, range(self._manifest.server_count)
+        return b"".join([self._compute_round_mac(peer, data) for peer in receivers])
 
-    def has_round_mac(self, macs: bytes, digests_by_signer: dict[int, bytes]) -> bool:
+    def has_round_mac(self, macs: bytes, digests: dict[int, bytes]) -> bool:
         """Return whether this server's part of `macs` aggregates each signer's of its digest."""
-        items = digests_by_signer.items()
-        expected = (self._compute_round_mac(signer, signer, digest) for signer, digest in items)
+        expected = [self._compute_round_mac(i, i.to_bytes(2) + x) for i, x in digests.items()]
         offset = self._server_index * ROUND_MAC_SIZE
         own_mac = macs[offset : offset + ROUND_MAC_SIZE]
         return compare_digest(own_mac, aggregate_macs(expected, ROUND_MAC_SIZE))
 
-    def _compute_round_mac(self, peer: int, signer: int, digest: bytes) -> bytes:
+    def _compute_round_mac(self, peer: int, data: bytes) -> bytes:
         # BLAKE2 separates digest sizes, so no such MAC is valid for an acknowledgement.
-        data = signer.to_bytes(2) + digest
         return blake2b(data, key=self._get_key(peer), digest_size=ROUND_MAC_SIZE).digest()
 
     def _get_key(self, peer: int) -> bytes:

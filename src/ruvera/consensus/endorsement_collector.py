@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from math import inf
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -31,6 +32,10 @@ ENDORSEMENT_TIMEOUT_S = 0.15
 # A large batch shows a load under which endorsers lag, and which 200 verifications would worsen.
 ENDORSEMENT_TIMEOUT_PER_ENTRY_S = 0.005
 MAX_ENDORSEMENT_TIMEOUT_S = 0.75
+# Outside a surge, f + 1 servers are asked first, and f - 1 more after this share of the timeout.
+HEDGE_TIMEOUT_SHARE = 0.2
+# After such a late round, all 2f are asked at once for this long.
+HEDGE_DURATION_S = 2.0
 # Endorsers get this share of a quorum's signatures early, while the farthest are under way.
 PREVIEW_SHARE = 0.8
 
@@ -68,6 +73,7 @@ class EndorsementCollector:
         self._surge = SurgeEndorsers(context)
         self._request: _Request | None = None
         self._previewed_endorsers: Sequence[int] = ()
+        self._hedge_until_s = -inf
         self._macs_size = ROUND_MAC_SIZE * context.manifest.server_count
         context.surge_endorsers = ()
 
@@ -114,9 +120,17 @@ class EndorsementCollector:
         message = EndorsementRequest(certificate, tuple([references[x] for x in batch.payloads]))
         runtime.broadcast(endorsers, message)
         timeout_s = ENDORSEMENT_TIMEOUT_S + ENDORSEMENT_TIMEOUT_PER_ENTRY_S * len(payloads)
-        runtime.call_later(
-            min(timeout_s, MAX_ENDORSEMENT_TIMEOUT_S), lambda: self._expire_request(request)
-        )
+        timeout_s = min(timeout_s, MAX_ENDORSEMENT_TIMEOUT_S)
+
+        def hedge_request() -> None:
+            if request is self._request:
+                self._hedge_until_s = self._context.clock.get_time_s() + HEDGE_DURATION_S
+                others = [server for server in self._select_endorsers(()) if server not in endorsers]
+                runtime.broadcast(others, message)
+                remaining_s = (1 - HEDGE_TIMEOUT_SHARE) * timeout_s
+                runtime.call_later(remaining_s, lambda: self._expire_request(request))
+
+        runtime.call_later(HEDGE_TIMEOUT_SHARE * timeout_s, hedge_request)
 
     def handle_endorsement(self, sender: int, message: Endorsement) -> None:
         """Count `message` if it answers the outstanding request."""
@@ -149,8 +163,10 @@ class EndorsementCollector:
         return replace(append, macs=aggregate_macs(macs, self._macs_size))
 
     def _select_endorsers(self, previewed: Sequence[int]) -> Sequence[int]:
-        """Return enough servers that the required number of them is honest."""
-        count = 2 * self._context.manifest.fault_limit
+        """Return one server more than required or, after a late round, f more."""
+        fault_limit = self._context.manifest.fault_limit
+        is_hedging = self._context.clock.get_time_s() < self._hedge_until_s
+        count = 2 * fault_limit if is_hedging else fault_limit + 1
         return self._surge.servers or previewed or self._list_candidates()[:count]
 
     def _check_payloads(self, batch: Batch) -> Batch:

@@ -67,9 +67,10 @@ class Follower:
         if not content.has_valid_mac:
             verify_append(context.manifest, append, digest)
         verify_round_size(append.payloads)
-        self._verify_server_list(append.live_servers, context.live_servers)
-        self._verify_server_list(append.lagging_servers, context.lagging_servers)
-        self._verify_server_list(append.surge_endorsers, context.surge_endorsers)
+        lists = append.live_servers, append.lagging_servers, append.surge_endorsers
+        if lists != (context.live_servers, context.lagging_servers, context.surge_endorsers):
+            for servers in lists:
+                self._verify_server_list(servers)
         if len(append.surge_endorsers) > 2 * context.manifest.fault_limit + 1:
             raise VerificationError("a round may name at most 2f + 1 surge_endorsers")
         return content
@@ -99,7 +100,8 @@ class Follower:
         self.leader_size = max(self.leader_size, append.size)
         self.leader_committed_size = max(self.leader_committed_size, append.committed_size)
         self._buffer[append.previous_size, append.size, append.round_number] = item
-        self._discard_heartbeats()
+        if len(self._buffer) > 2:
+            self._discard_heartbeats()
         if len(self._buffer) > MAX_BUFFERED_ROUNDS:
             del self._buffer[min(self._buffer)]
         self.apply_buffered_rounds()
@@ -129,7 +131,7 @@ class Follower:
             if first_index <= context.matched_size:
                 self._handle_conflict()
             return False
-        known_count = log.count_known_records(first_index, records)
+        known_count = log.count_known_records(first_index, records) if first_index < log.size else 0
         if known_count < len(records):
             if first_index + known_count < context.matched_size:
                 self._handle_conflict()
@@ -211,9 +213,9 @@ class Follower:
             self._verified_certificate = certificate
         return is_prevalidated
 
-    def _verify_server_list(self, servers: tuple[int, ...], known: tuple[int, ...]) -> None:
+    def _verify_server_list(self, servers: tuple[int, ...]) -> None:
         all_servers = range(self._context.manifest.server_count)
-        if servers != known and list(servers) != sorted(set(servers).intersection(all_servers)):
+        if list(servers) != sorted(set(servers).intersection(all_servers)):
             raise VerificationError("a round's server indexes must be valid, distinct and sorted")
 
     def _handle_conflict(self) -> None:

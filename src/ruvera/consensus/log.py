@@ -2,11 +2,9 @@
 
 from array import array
 from bisect import bisect_right
-from collections import deque
 from collections.abc import Callable, Sequence
 from copy import deepcopy
 from functools import partial
-from itertools import islice
 from typing import Protocol
 
 from ruvera.consensus.errors import CorruptLedgerError
@@ -103,7 +101,7 @@ class Log:
         self._machine = machine
         self._saved_checkpoint: Checkpoint | None = None
         self._terms = array("Q")
-        self._cache: deque[LogRecord] = deque()
+        self._cache: list[LogRecord] = []
         self._unsynced_count = 0
         self._stored_checkpoint_sizes: list[int] = []
         # Decoding takes up to 0.3 s and cannot be sliced, so it precedes the server's listening.
@@ -261,8 +259,7 @@ class Log:
         replaced_records = self._stored_lock.replaced_records
         if records := self.read_records(size, self.lock.size - len(replaced_records)):
             self._write_lock(StoredLock(self.lock, (*records, *replaced_records)))
-        for _ in range(min(self.size - size, len(self._cache))):
-            self._cache.pop()
+        del self._cache[size - self.size :]
         del self._terms[size:]
         self.tree.truncate(size)
         self.incarnations.truncate(size)
@@ -304,7 +301,7 @@ class Log:
             raise CorruptLedgerError(f"entry {first_index + len(records)} is missing")
         if end_index > max(cache_start, first_index):
             offset = max(first_index - cache_start, 0)
-            records.extend(islice(self._cache, offset, end_index - cache_start))
+            records += self._cache[offset : end_index - cache_start]
         return records
 
     def prove_entry(self, index: int) -> ProvenEntry:
@@ -385,5 +382,4 @@ class Log:
     def _evict_records(self, synced_count: int) -> None:
         # Storage need not return unsynced records, so those stay in the cache.
         self._unsynced_count -= synced_count
-        for _ in range(len(self._cache) - max(CACHE_ENTRIES, self._unsynced_count)):
-            self._cache.popleft()
+        del self._cache[: -max(CACHE_ENTRIES, self._unsynced_count)]

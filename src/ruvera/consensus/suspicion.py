@@ -24,7 +24,7 @@ class Suspicions:
 
     def is_ignored(self, server: int) -> bool:
         """Return whether the rounds of `server` must be dropped."""
-        return self._get_age_s(server) < IGNORE_DURATION_S
+        return server in self._suspected_at_s and self._get_age_s(server) < IGNORE_DURATION_S
 
     def is_banned(self, server: int) -> bool:
         """Return whether `server` must get no vote."""
