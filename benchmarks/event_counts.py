@@ -5,7 +5,7 @@ machine. The CPU times exclude sockets, disks and the event loop, and come from 
 
 Run from the repository root:
 
-    ruvera trace --step 20000:9 --seed 1 --output trace.csv
+    ruvera trace --step 20000:13 --seed 1 --output trace.csv
     python -m benchmarks.event_counts trace.csv
 """
 
@@ -26,7 +26,7 @@ from ruvera.simulator.workload import read_trace
 from tests.simulation.harness.event_loop import VirtualEventLoop
 from tests.simulation.harness.world import SimulatedRuntime, SimulatedStorage
 
-WARM_UP_S = 4.0
+WARM_UP_S = 8.0
 execute_event = SimulatedRuntime.execute
 
 
@@ -88,19 +88,24 @@ def run_benchmark(trace_path: Path, server_count: int, window_s: float, row_coun
     replay.open_election(leader_region=1)
     with replay.start_trustees():
         loop = VirtualEventLoop(replay)
-        for index, device in enumerate(devices):
+        tasks = [
             loop.create_task(replay.run_device(device, Random(index)))
+            for index, device in enumerate(devices)
+        ]
         replay.run_for(TRACE_START_S + WARM_UP_S - replay.now_s)
         first_index = len(replay.entries)
         gc.disable()
         with patch.object(SimulatedRuntime, "execute", lambda *item: counter.execute(*item)):
             replay.run_for(window_s)
+        counts = Counter(type(entry).__name__ for entry in replay.entries[first_index:])
+        for task in tasks:
+            task.cancel()
+        replay.run_for(0.01)
     leader = replay.contexts[0].replica.leader_index
     click.echo("The leader:")
     counter.print_rates([leader], window_s, row_count // 4)
     click.echo("A mean follower:")
     counter.print_rates([i for i in range(server_count) if i != leader], window_s, row_count)
-    counts = Counter(type(entry).__name__ for entry in replay.entries[first_index:])
     click.echo(f"Entries/s: { {name: count / window_s for name, count in counts.items()} }")
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus import follower
 from ruvera.consensus.authentication import compute_content_digest
-from ruvera.consensus.endorsement_collector import ENDORSEMENT_TIMEOUT_S
+from ruvera.consensus.endorsement_collector import ENDORSEMENT_TIMEOUT_S, HEDGE_DURATION_S
 from ruvera.consensus.messages import Append, Endorsement, EndorsementRequest, SignaturePreview
 from ruvera.crypto.signing import VerifyingKey
 from ruvera.election.checkpoint import ServerSignature, pack_signatures, unpack_signatures
@@ -36,7 +36,29 @@ def test_followers_verify_no_endorsed_certificate(cluster, verifications):
     cluster.commit_payloads()
     cluster.wait_until_converged(timeout_s=0.1)
     assert verifications == []
-    assert len(requests) == 3 * 2 * cluster.manifest.fault_limit
+    assert len(requests) == 3 * (cluster.manifest.fault_limit + 1)
+
+
+def test_further_endorsers_replace_two_silent_ones_until_the_rounds_are_prompt(
+    cluster, verifications
+):
+    requests, silent = cluster.record_messages(EndorsementRequest), set()
+
+    def drop_two_endorsers(sender, _receiver, message):
+        if isinstance(message, Endorsement) and len(silent) < 2:
+            silent.add(sender)
+        return not isinstance(message, Endorsement) or sender not in silent
+
+    cluster.world.message_filters.append(drop_two_endorsers)
+    cluster.commit_payloads()
+    cluster.wait_until_converged()
+    assert verifications == [] and len(requests) == 3 * 2 * cluster.manifest.fault_limit
+    cluster.world.message_filters.pop()
+    cluster.world.run_for(HEDGE_DURATION_S)
+    requests.clear()
+    cluster.commit_payloads()
+    cluster.wait_until_converged()
+    assert len(requests) == 3 * (cluster.manifest.fault_limit + 1)
 
 
 def test_followers_verify_for_themselves_after_a_timeout(cluster, verifications):
@@ -94,7 +116,7 @@ def test_endorsers_verify_most_signatures_before_the_certificate_exists(cluster,
     requests = cluster.record_messages(EndorsementRequest)
     cluster.commit_payloads()
     (leader, endorser, preview), (_, _, request) = previews[-1], requests[-1]
-    assert [item[1] for item in previews[-8:]] == [item[1] for item in requests[-8:]]
+    assert [item[1] for item in previews[-5:]] == [item[1] for item in requests[-5:]]
     cluster.deliver_message(leader, endorser, preview)
     signatures = []
     monkeypatch.setattr(VerifyingKey, "verify", lambda *arguments: signatures.append(arguments))

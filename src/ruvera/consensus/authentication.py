@@ -99,7 +99,10 @@ class PeerKeys:
 
     def compute_round_macs(self, digest: bytes) -> bytes:
         """Return this server's MAC of `digest` for each server, in the order of their indexes."""
-        data, receivers = self._server_index.to_bytes(2) + digest, range(self._manifest.server_count)
+        data, receivers = (
+            self._server_index.to_bytes(2) + digest,
+            range(self._manifest.server_count),
+        )
         return b"".join([self._compute_round_mac(peer, data) for peer in receivers])
 
     def has_round_mac(self, macs: bytes, digests: dict[int, bytes]) -> bool:

@@ -125,7 +125,9 @@ class EndorsementCollector:
         def hedge_request() -> None:
             if request is self._request:
                 self._hedge_until_s = self._context.clock.get_time_s() + HEDGE_DURATION_S
-                others = [server for server in self._select_endorsers(()) if server not in endorsers]
+                others = [
+                    server for server in self._select_endorsers(()) if server not in endorsers
+                ]
                 runtime.broadcast(others, message)
                 remaining_s = (1 - HEDGE_TIMEOUT_SHARE) * timeout_s
                 runtime.call_later(remaining_s, lambda: self._expire_request(request))

@@ -172,6 +172,10 @@ class Log:
         """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
         return self.incarnations.get_nonce(server, size)
 
+    def compute_nonces_digest(self) -> bytes:
+        """Return the root up to the last committed rejoin, which determines their nonces."""
+        return self.get_root(self.incarnations.find_last_change(self.committed_size))
+
     def begins_view(self, view: View, size: int) -> bool:
         """Return whether TermStarted, and in a recovery Recovered, follow the base of `view`.
 

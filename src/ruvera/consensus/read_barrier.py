@@ -11,6 +11,7 @@ from math import inf
 from ruvera.consensus.context import MAX_CONTACT_GAP_S, ReplicaContext
 from ruvera.consensus.liveness import MAX_WRITE_WAIT_S
 from ruvera.consensus.messages import Nonce
+from ruvera.consensus.witnesses import Witnesses
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Runtime
 from ruvera.serialization import Index, Record, Term
@@ -64,8 +65,9 @@ class ReadBarrier:
         self._barriers: dict[int, _Barrier] = {}
         self._next_start_s = -inf
         self._is_scheduled = False
-        # The monotonic start of the latest barrier that confirmed the branch.
+        # The monotonic start of the latest barrier, own or reported, that confirmed the branch.
         self._confirmed_at_s = -inf
+        self.witnesses = Witnesses(context, self._schedule_barrier, self._record_confirmation)
         self._network = context.runtime
         self._probe_server: Callable[[int], None] = lambda _server: None
 
@@ -87,7 +89,10 @@ class ReadBarrier:
         """Call `callback(True)` at the next confirmation, or `callback(False)` on a timeout."""
         key = object()
         self._branch_callbacks[key] = callback
-        self._schedule_barrier()
+        if is_live:
+            self.witnesses.request_reports()
+        else:
+            self._schedule_barrier()
         self._context.runtime.call_later(
             BARRIER_INTERVAL_S + BARRIER_TIMEOUT_S if is_live else OUTAGE_CONFIRMATION_TIMEOUT_S,
             lambda: self._finish_branch_callback(key, is_confirmed=False),
@@ -112,12 +117,17 @@ class ReadBarrier:
     def handle_tick(self) -> None:
         """Pass each barrier in which a quorum's locks are committed here."""
         for request_id, barrier in list(self._barriers.items()):
-            if barrier.started_s > self._confirmed_at_s and self._confirms_branch(barrier):
-                self._confirmed_at_s = barrier.started_s
-                for key in list(self._branch_callbacks):
-                    self._finish_branch_callback(key, is_confirmed=self.is_branch_confirmed)
+            is_new = barrier.started_s > self.witnesses.barrier_started_s
+            if is_new and self._confirms_branch(barrier):
+                self.witnesses.record_barrier(barrier.started_s)
+                self._record_confirmation(barrier.started_s)
             if self._has_passed(barrier):
                 self._finish_barrier(request_id, has_passed=True)
+
+    def _record_confirmation(self, started_s: float) -> None:
+        self._confirmed_at_s = max(self._confirmed_at_s, started_s)
+        for key in list(self._branch_callbacks):
+            self._finish_branch_callback(key, is_confirmed=self.is_branch_confirmed)
 
     def _confirms_branch(self, barrier: _Barrier) -> bool:
         """A leader could append another branch's Rejoined entries, so only committed ones count."""
@@ -147,9 +157,13 @@ class ReadBarrier:
 
     def _start_barrier(self) -> None:
         context, runtime = self._context, self._context.runtime
+        self._is_scheduled = False
+        is_awaited = self._branch_callbacks or self.witnesses.has_unanswered_requests
+        if not (self._next_callbacks or is_awaited):
+            return  # The previous barrier has confirmed the branch meanwhile.
         request_id = runtime.rng.getrandbits(63)
         self._barriers[request_id] = _Barrier(self._next_callbacks, runtime.get_monotonic_s())
-        self._next_callbacks, self._is_scheduled = [], False
+        self._next_callbacks = []
         self._next_start_s = runtime.get_monotonic_s() + BARRIER_INTERVAL_S
         self._network.broadcast(range(context.manifest.server_count), BarrierRequest(request_id))
         runtime.call_later(RESEND_INTERVAL_S, lambda: self._resend_request(request_id))

@@ -44,6 +44,7 @@ class Incarnations:
         # By server: the ledger index and the nonce of each valid entry.
         self._indexes: dict[int, list[int]] = {}
         self._nonces: dict[int, list[bytes]] = {}
+        self._all_indexes: list[int] = []
 
     def is_valid_entry(self, entry: Rejoined) -> bool:
         """Return whether `entry` may be its server's next, and is signed by it."""
@@ -62,9 +63,11 @@ class Incarnations:
         if isinstance(entry, Rejoined) and self.is_valid_entry(entry):
             self._indexes.setdefault(entry.server, []).append(index)
             self._nonces.setdefault(entry.server, []).append(entry.nonce)
+            self._all_indexes.append(index)
 
     def truncate(self, size: int) -> None:
         """Drop the entries from index `size` on."""
+        del self._all_indexes[bisect_left(self._all_indexes, size) :]
         for server, indexes in self._indexes.items():
             count = bisect_left(indexes, size)
             del indexes[count:], self._nonces[server][count:]
@@ -73,6 +76,11 @@ class Incarnations:
         """Return the latest nonce of `server` in the first `size` entries, or an empty one."""
         count = bisect_left(self._indexes.get(server, ()), size)
         return self._nonces[server][count - 1] if count else b""
+
+    def find_last_change(self, size: int) -> int:
+        """Return the length of the shortest prefix with the nonces of the first `size` entries."""
+        count = bisect_left(self._all_indexes, size)
+        return self._all_indexes[count - 1] + 1 if count else 0
 
     def is_current(self, server: int, nonce: bytes) -> bool:
         """Return whether the last Rejoined entry of `server` has `nonce`."""

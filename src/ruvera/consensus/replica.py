@@ -58,6 +58,7 @@ from ruvera.consensus.startup.segments import build_segment, load_segment
 from ruvera.consensus.store import initialize_storage
 from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
+from ruvera.consensus.witnesses import WitnessReport, WitnessRequest
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry
 from ruvera.election.closing_record import KeyDirectoryStore, SegmentKind
@@ -145,6 +146,8 @@ class Replica:
         self._subscribe(LockOffer, self._lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
         self._subscribe(BarrierReply, self._barrier.handle_reply)
+        self._subscribe(WitnessRequest, self._barrier.witnesses.handle_request)
+        self._subscribe(WitnessReport, self._barrier.witnesses.handle_report)
         self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
         self._subscribe(CommitProof, self._fork_detector.handle_commit_proof)
 
