@@ -125,10 +125,8 @@ class EndorsementCollector:
         def hedge_request() -> None:
             if request is self._request:
                 self._hedge_until_s = self._context.clock.get_time_s() + HEDGE_DURATION_S
-                others = [
-                    server for server in self._select_endorsers(()) if server not in endorsers
-                ]
-                runtime.broadcast(others, message)
+                servers = [*dict.fromkeys([*endorsers, *self._select_endorsers(())])]
+                runtime.broadcast(servers[len(endorsers) : 2 * manifest.fault_limit], message)
                 remaining_s = (1 - HEDGE_TIMEOUT_SHARE) * timeout_s
                 runtime.call_later(remaining_s, lambda: self._expire_request(request))
 
