@@ -75,5 +75,5 @@ def test_crashes_and_hangs_of_workers_cost_no_ballot_and_admit_no_invalid_one(
     assert Counter(counted.values()) == {"honest": 300}
     logs = "".join(path.read_text() for path in (tmp_path / "run" / "logs").glob("server-*"))
     assert logs.count("a worker exited or timed out") >= 5
-    assert paused_states == ["T", "T"]
+    assert paused_states == ["T", "T", "T"]
     assert set(map(read_state, workers)) == {"Z"}

@@ -25,7 +25,7 @@ from ruvera.protocol.upgrade import (
     MAX_HELLO_BYTES,
     encode_hello_header,
 )
-from ruvera.server import admission, device_socket, public_port, sockets
+from ruvera.server import admission, device_socket, public_port, request_router, sockets
 from ruvera.server.client_hello import (
     _FETCH_ALPN_LIST,
     _FIREFOX_EXTENSION,
@@ -231,7 +231,7 @@ async def test_device_that_stops_reading_is_dropped(deployment, sessions):
 )
 async def test_invalid_request_ends_only_its_connection(deployment, sessions, monkeypatch, data):
     with monkeypatch.context() as patch:
-        patch.setattr(public_port, "REQUEST_TIMEOUT_S", 0.1)
+        patch.setattr(request_router, "REQUEST_TIMEOUT_S", 0.1)
         reader, writer = await deployment.open_stream()
         writer.write(data)
         await wait_for_disconnect(reader, writer)
@@ -272,7 +272,7 @@ async def test_error_outside_the_routes_uses_the_budget(deployment, sessions, mo
 
 
 async def test_blank_lines_do_not_end_the_first_requests_timeout(deployment, sessions, monkeypatch):
-    monkeypatch.setattr(public_port, "REQUEST_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(request_router, "REQUEST_TIMEOUT_S", 0.1)
     monkeypatch.setattr(public_port, "ReaderConnection", connection_class := Mock())
     _, writer = await deployment.open_stream()
     writer.write(b"\r\n\r\n")
@@ -459,12 +459,13 @@ async def test_handshake_of_the_python_device_is_not_deferred(deployment, sessio
 
 @pytest.fixture
 def small_pools(monkeypatch):
-    monkeypatch.setattr(public_port, "MAX_LARGE_DEVICE_COUNT", 2)
+    monkeypatch.setattr(request_router, "MAX_LARGE_DEVICE_COUNT", 2)
     # Only a ballot with many slots allows frames that make a connection large.
     monkeypatch.setattr(
         "ruvera.node.gateway.gateway.compute_max_device_frame_bytes", lambda _: 2**16
     )
-    for name in ("MAX_HANDSHAKE_COUNT", "MAX_UNROUTED_COUNT", "MAX_READER_COUNT"):
+    monkeypatch.setattr(request_router, "MAX_UNROUTED_COUNT", 3)
+    for name in ("MAX_HANDSHAKE_COUNT", "MAX_READER_COUNT"):
         monkeypatch.setattr(public_port, name, 3)
 
 
@@ -488,7 +489,7 @@ async def test_idle_connections_evict_each_other_and_no_device(
     for _ in range(8):
         streams.append(await open_idle_connection())
         await asyncio.sleep(0.01)
-    async with asyncio.timeout(public_port.REQUEST_TIMEOUT_S / 2):
+    async with asyncio.timeout(request_router.REQUEST_TIMEOUT_S / 2):
         for stream in streams[:5]:
             await wait_for_disconnect(*stream)
     assert not any(reader.at_eof() or reader.exception() for reader, _ in streams[5:])
@@ -504,7 +505,7 @@ async def test_connections_without_data_evict_each_other(small_pools, deployment
     port = deployment.manifest.servers[0].port
     streams = [await asyncio.open_connection(HOST, port) for _ in range(8)]
     # The kernel defers them, and then reports them in any order.
-    async with asyncio.timeout(public_port.REQUEST_TIMEOUT_S / 2):
+    async with asyncio.timeout(request_router.REQUEST_TIMEOUT_S / 2):
         await wait_until(lambda: sum(reader.at_eof() for reader, _ in streams) == 5)
     assert (await deployment.send_request("/healthz")).status == 200
     assert not sessions[0].is_disconnected
@@ -634,14 +635,14 @@ async def test_closed_device_connection_frees_its_tls_state_without_a_collection
     deployment, monkeypatch, request
 ):
     references = []
-    connection_made = public_port.RequestRouter.connection_made
+    connection_made = request_router.RequestRouter.connection_made
 
     def record_transport(router, transport):
         references.append(weakref.ref(transport))
         connection_made(router, transport)
 
     await deployment.start_server(0)
-    monkeypatch.setattr(public_port.RequestRouter, "connection_made", record_transport)
+    monkeypatch.setattr(request_router.RequestRouter, "connection_made", record_transport)
     gc.disable()
     request.addfinalizer(gc.enable)
     _, writer = await open_raw_websocket(deployment)

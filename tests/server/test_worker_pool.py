@@ -18,7 +18,7 @@ import uvloop
 from ruvera.crypto.group import Point
 from ruvera.election.manifest import encode_manifest
 from ruvera.errors import VerificationError
-from ruvera.server import worker_pool
+from ruvera.server import worker_pool, worker_supervisor
 from ruvera.server.job_encoding import encode_frame
 from ruvera.server.worker_pool import WorkerPool, compute_default_worker_count
 from tests.support.elections import create_test_election
@@ -88,7 +88,7 @@ def test_a_frame_names_the_manifest_by_its_digest():
 @pytest.mark.parametrize("should_kill", [True, False], ids=["crash", "hang"])
 @run_in_event_loop
 async def test_the_jobs_of_a_failed_worker_run_again_and_it_is_replaced(should_kill, monkeypatch):
-    monkeypatch.setattr(worker_pool, "MIN_RESTART_DELAY_S", 0.01)
+    monkeypatch.setattr(worker_supervisor, "MIN_RESTART_DELAY_S", 0.01)
     async with start_pool(2) as pool:
         process_id = await submit_job(pool, os.getpid)
         os.kill(process_id, signal.SIGSTOP)
@@ -102,7 +102,7 @@ async def test_the_jobs_of_a_failed_worker_run_again_and_it_is_replaced(should_k
 
 @run_in_event_loop
 async def test_neither_a_long_job_nor_a_stall_of_the_server_ends_a_worker():
-    timeout_s = (worker_pool.MAX_SILENT_CHECK_COUNT + 2) * worker_pool.CHECK_INTERVAL_S
+    timeout_s = (worker_supervisor.MAX_SILENT_CHECK_COUNT + 2) * worker_supervisor.CHECK_INTERVAL_S
     busy_loop = f"import time; end_s = time.time() + {timeout_s}\nwhile time.time() < end_s: pass"
     async with start_pool(1) as pool:
         await submit_job(pool, partial(exec, busy_loop, {}))
@@ -134,7 +134,7 @@ async def test_jobs_do_not_wait_for_a_worker_that_cannot_start(monkeypatch):
 
 @run_in_event_loop
 async def test_a_full_queue_reports_its_delay_and_leaves_jobs_to_the_event_loop(monkeypatch):
-    monkeypatch.setattr(worker_pool, "CHECK_INTERVAL_S", TIMEOUT_S)
+    monkeypatch.setattr(worker_supervisor, "CHECK_INTERVAL_S", TIMEOUT_S)
     async with start_pool(1) as pool:
         process_id = await submit_job(pool, os.getpid)
         os.kill(process_id, signal.SIGSTOP)

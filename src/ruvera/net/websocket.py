@@ -64,8 +64,8 @@ class CoalescingTransport:
 
     def flush(self) -> None:
         """Send the buffered data."""
-        if data := self._buffer:
-            self._buffer = b""
+        data, self._buffer = self._buffer, b""
+        if data and not self.is_closing():
             self.tls_transport.write(data)
 
     def close(self) -> None:

@@ -1,7 +1,10 @@
 """The WebSocket endpoint that connects a device to its gateway session."""
 
 import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
 from http import HTTPStatus
+from typing import Protocol, cast
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -22,8 +25,7 @@ from picows.picows import (  # type: ignore[attr-defined]
 
 from ruvera.api.responses import ErrorResponse
 from ruvera.errors import VerificationError
-from ruvera.net.websocket import WebSocketProtocol
-from ruvera.node.gateway.gateway import Gateway
+from ruvera.net.websocket import CoalescingTransport, WebSocketProtocol
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
@@ -40,6 +42,34 @@ CLOSE_TIMEOUT_S = 10.0
 CLOSE_DELAY_S = 1.0
 LARGE_CONNECTION_BYTES = 16 * 2**10
 _READ_BUFFER_BYTES = 8 * 2**10
+
+
+class DeviceSession(Protocol):
+    """The gateway's side of a connection."""
+
+    @property
+    def is_seated(self) -> bool:
+        """Whether the device is in a cluster."""
+
+    def handle_frame(self, data: bytes) -> None:
+        """Process one message from the device."""
+
+    def handle_disconnect(self) -> None:
+        """Release the session. Later calls do nothing."""
+
+
+@dataclass(frozen=True, slots=True)
+class DeviceEndpoint:
+    """What all connections of one process share.
+
+    If `is_remote`, a session answers later, and calls `flush` once it has seen the first frame.
+    """
+
+    open_session: Callable[["DeviceConnection"], DeviceSession]
+    max_frame_bytes: int
+    max_join_bytes: int
+    error_headers: dict[str, str]
+    is_remote: bool = False
 
 
 def is_parsable_request(header: bytes) -> bool:
@@ -59,23 +89,22 @@ class DeviceProtocol(WebSocketProtocol):
     those devices.
     """
 
-    def __init__(
-        self, gateway: Gateway, error_headers: dict[str, str], large_connections: ConnectionPool
-    ) -> None:
+    def __init__(self, endpoint: DeviceEndpoint, large_connections: ConnectionPool) -> None:
         connections: list[DeviceConnection] = []
 
         def create_listener(
             request: WSUpgradeRequest,
         ) -> WSListener | WSUpgradeResponseWithListener:
-            listener = _accept_request(gateway, error_headers, request)
+            listener = _accept_request(endpoint, request)
             if isinstance(listener, DeviceConnection):
                 connections.append(listener)
             return listener
 
-        super().__init__(create_listener, gateway.max_frame_bytes, _READ_BUFFER_BYTES)
+        super().__init__(create_listener, endpoint.max_frame_bytes, _READ_BUFFER_BYTES)
         self._connections = connections
+        self._is_remote = endpoint.is_remote
         self._large_connections = large_connections
-        self._max_small_bytes = LARGE_CONNECTION_BYTES + gateway.max_join_bytes
+        self._max_small_bytes = LARGE_CONNECTION_BYTES + endpoint.max_join_bytes
         self._received_byte_count = 0
 
     def handle_request(self, data: bytes) -> None:
@@ -88,7 +117,8 @@ class DeviceProtocol(WebSocketProtocol):
             self.buffer_updated(size)
             data = data[size:]
         self.output.is_buffering = False
-        self.output.flush()
+        if not (self._is_remote and self._connections):
+            self.output.flush()
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._large_connections.remove_transport(self.output.tls_transport)
@@ -105,7 +135,7 @@ class DeviceProtocol(WebSocketProtocol):
 
 
 def _accept_request(
-    gateway: Gateway, error_headers: dict[str, str], request: WSUpgradeRequest
+    endpoint: DeviceEndpoint, request: WSUpgradeRequest
 ) -> WSListener | WSUpgradeResponseWithListener:
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
@@ -115,11 +145,13 @@ def _accept_request(
         text = dict(parse_qsl(query)).get(FRAME_PARAMETER)
     try:
         _validate_upgrade_request(request)  # picows's own refusal would not be JSON.
-        return DeviceConnection(gateway, None if text is None else decode_hello_header(text))
+        return DeviceConnection(endpoint, None if text is None else decode_hello_header(text))
     except (RuntimeError, VerificationError) as error:
         body = msgspec.json.encode(ErrorResponse("bad_request", ascii(str(error))))
         response = WSUpgradeResponse.create_error_response(
-            HTTPStatus.BAD_REQUEST, body, {**error_headers, "Content-Type": "application/json"}
+            HTTPStatus.BAD_REQUEST,
+            body,
+            {**endpoint.error_headers, "Content-Type": "application/json"},
         )
         return WSUpgradeResponseWithListener(response, None)
 
@@ -130,8 +162,8 @@ class DeviceConnection(WSListener):
     `first_frame` is the first message, if the upgrade request carried it.
     """
 
-    def __init__(self, gateway: Gateway, first_frame: bytes | None) -> None:
-        self._gateway = gateway
+    def __init__(self, endpoint: DeviceEndpoint, first_frame: bytes | None) -> None:
+        self._endpoint = endpoint
         self._first_frame = first_frame
         self._fragments: bytes | None = None
         self._frame_count = 0
@@ -151,6 +183,10 @@ class DeviceConnection(WSListener):
         elif not transport.is_closing():
             self._websocket.send(WSMsgType.BINARY, frame)
 
+    def flush(self) -> None:
+        """Send the upgrade's response, unless a frame has taken it along."""
+        cast(CoalescingTransport, self._websocket.underlying_transport).flush()
+
     def close(self) -> None:
         """Ignore later messages, and start the closing handshake after CLOSE_DELAY_S."""
         if self._close_timer is None:
@@ -159,7 +195,7 @@ class DeviceConnection(WSListener):
 
     def on_ws_connected(self, transport: WSTransport) -> None:
         self._websocket = transport
-        self._session = call_or_abort(self._gateway.open_session, self)
+        self._session = call_or_abort(self._endpoint.open_session, self)
         if self._first_frame is not None:
             self._handle_message(self._first_frame)
 
@@ -186,7 +222,7 @@ class DeviceConnection(WSListener):
         message = (self._fragments or b"") + frame.get_payload_as_bytes()
         if frame.msg_type != expected_type or frame.rsv1 or frame.rsv2 or frame.rsv3:
             self._refuse_message(WSCloseCode.UNSUPPORTED_DATA)
-        elif len(message) > self._gateway.max_frame_bytes:
+        elif len(message) > self._endpoint.max_frame_bytes:
             self._refuse_message(WSCloseCode.MESSAGE_TOO_BIG)
         elif frame.fin:
             self._fragments, self._frame_count = None, 0
@@ -200,6 +236,7 @@ class DeviceConnection(WSListener):
             call_or_abort(self._session.handle_frame, message)
         else:
             self.send(VERSION_REFUSAL_FRAME)
+            self.flush()
             self.close()
             call_or_abort(self._session.handle_disconnect)
 
@@ -215,3 +252,4 @@ class DeviceConnection(WSListener):
             self._close_timer.cancel()
         self._close_timer = asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_S, transport.abort)
         self._websocket.send_close(code)
+        self.flush()

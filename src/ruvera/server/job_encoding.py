@@ -1,17 +1,15 @@
-"""The frames between a server and its workers: a length, and a pickled job or result.
+"""The frames between a server and its job workers, each with a pickled job or result.
 
 Both ends are processes of one server, on a socket pair that nothing else can connect to.
 """
 
 import io
 import pickle
-import struct
 from collections.abc import Callable
 from typing import NamedTuple
 
 from ruvera.election.manifest import Manifest
-
-FRAME_LENGTH = struct.Struct("!I")
+from ruvera.server.worker_frames import build_frame
 
 # Most jobs refer to the manifest, which takes longer to decode than a job takes to run.
 _manifests_by_digest: dict[bytes, Manifest] = {}
@@ -37,7 +35,7 @@ def encode_frame(value: object) -> bytes:
     pickler = pickle.Pickler(output, pickle.HIGHEST_PROTOCOL)
     pickler.dispatch_table = {Manifest: _reduce_manifest}
     pickler.dump(value)
-    return FRAME_LENGTH.pack(output.tell()) + output.getvalue()
+    return build_frame(output.getvalue())
 
 
 def _reduce_manifest(manifest: Manifest) -> tuple[Callable[[bytes], Manifest], tuple[bytes]]:

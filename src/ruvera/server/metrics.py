@@ -1,7 +1,8 @@
 """Prometheus metrics, read from the components at scrape time so that hot paths pay nothing."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from prometheus_client import CollectorRegistry, Metric, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -14,7 +15,7 @@ from ruvera.server.memory_usage import read_peak_rss_bytes
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage
-from ruvera.server.worker_pool import WorkerPool
+from ruvera.server.worker_supervisor import WorkerSupervisor
 
 
 @dataclass(eq=False)
@@ -26,7 +27,7 @@ class ServerCollector(Collector):
     transport: PeerTransport
     storage: GroupCommitStorage
     admission: AdmissionControl
-    worker_pool: WorkerPool
+    worker_pools: Sequence[WorkerSupervisor[Any]]
 
     def create_registry(self) -> CollectorRegistry:
         """Return a registry with these metrics and the standard process metrics."""
@@ -65,8 +66,10 @@ class ServerCollector(Collector):
         yield "missing_evidence", "Copies that no live server could supply.", missing_count
         yield "evidence_backlog_seconds", "Oldest evidence without a fragment here.", backlog_age_s
         yield "peak_rss_bytes", "Peak resident memory.", read_peak_rss_bytes()
-        yield "workers", "Workers that take jobs.", self.worker_pool.ready_count
-        yield "worker_peak_rss_bytes", "Sum for the workers.", self.worker_pool.peak_rss_bytes
+        pools = self.worker_pools
+        yield "workers", "Workers that are ready.", sum(pool.ready_count for pool in pools)
+        worker_bytes = sum(pool.peak_rss_bytes for pool in pools)
+        yield "worker_peak_rss_bytes", "Sum for the workers.", worker_bytes
         if context.replica.is_ready:
             yield "open_clusters", "Clusters in progress.", len(context.state.open_clusters)
         if context.replica.is_ready:
@@ -91,8 +94,10 @@ class ServerCollector(Collector):
         yield "sessions_evicted", "Devices dropped at capacity.", self.node.gateway.evicted_count
         yield "deposit_requests", "Requests to devices.", self.node.gateway.deposit_request_count
         yield "connections_refused", "Connections closed before TLS.", self.admission.refused_count
-        yield "worker_cpu_seconds", "CPU time of all workers.", self.worker_pool.cpu_s
-        yield "worker_failures", "Workers that exited or timed out.", self.worker_pool.failure_count
+        pools = self.worker_pools
+        yield "worker_cpu_seconds", "CPU time of all workers.", sum(pool.cpu_s for pool in pools)
+        failure_count = sum(pool.failure_count for pool in pools)
+        yield "worker_failures", "Workers that exited or timed out.", failure_count
 
 
 def _read_status_gauges(status: StatusResponse) -> Iterator[tuple[str, str, float | None]]:

@@ -25,7 +25,11 @@ from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.node.node import TallyNode
 from ruvera.protocol.fragments import check_erasure_coding
-from ruvera.server.admission import AdmissionControl, raise_descriptor_limit
+from ruvera.server.admission import (
+    PUBLIC_DESCRIPTOR_SHARE,
+    AdmissionControl,
+    raise_descriptor_limit,
+)
 from ruvera.server.announcements import Announcements
 from ruvera.server.closing_store import BackgroundKeyDirectoryStore
 from ruvera.server.core_dumps import disable_core_dumps
@@ -47,6 +51,8 @@ from ruvera.server.tls import (
     create_peer_contexts,
     create_public_context,
 )
+from ruvera.server.tls_worker_messages import TlsWorkerSettings
+from ruvera.server.tls_worker_pool import TlsWorkerPool, compute_tls_worker_count
 from ruvera.server.worker_pool import compute_default_worker_count
 
 logger = logging.getLogger(__name__)
@@ -160,8 +166,20 @@ async def start_components(
     admission = AdmissionControl(
         runtime, node.gateway, descriptor_limit, runtime.worker_pool.get_queue_delay_s
     )
+    tls_settings = TlsWorkerSettings(
+        server.name,
+        options.log_level,
+        manifest.digest,
+        bytes(options.key_directory),
+        browser_files and (bytes(browser_files[0]), bytes(browser_files[1])),
+        server.host,
+        node.gateway.max_frame_bytes,
+        node.gateway.max_join_bytes,
+        int(PUBLIC_DESCRIPTOR_SHARE * descriptor_limit),
+    )
+    tls_workers = TlsWorkerPool(tls_settings, compute_tls_worker_count(worker_count))
     metrics = ServerCollector(
-        node, status_builder, transport, storage, admission, runtime.worker_pool
+        node, status_builder, transport, storage, admission, (runtime.worker_pool, tls_workers)
     ).create_registry()
     application = create_application(node, status_builder, metrics)
     await resources.enter_async_context(
@@ -172,10 +190,11 @@ async def start_components(
             node.gateway,
             admission,
             node.context.manifest.digest,
+            tls_workers,
         )
     )
     logger.info("listening on port %d and peer port %d", server.port, server.peer_port)
-    return partial(_reload_certificate, certificate, announcements)
+    return partial(_reload_certificate, certificate, announcements, tls_workers)
 
 
 async def _await_opening(node: TallyNode, key_directory: Path) -> None:
@@ -190,7 +209,7 @@ async def _await_opening(node: TallyNode, key_directory: Path) -> None:
 
 
 def _reload_certificate(
-    certificate: BrowserCertificate | None, announcements: Announcements
+    certificate: BrowserCertificate | None, announcements: Announcements, tls_workers: TlsWorkerPool
 ) -> None:
     if certificate is None:
         logger.info("nothing to reload: the server has no --browser-certificate")
@@ -200,6 +219,7 @@ def _reload_certificate(
     except InputError as error:
         logger.error("keeping the previous browser certificate: %s", error)
         return
+    tls_workers.reload_certificate()
     announcements.publish_announcement(certificate)
     logger.info("reloaded the browser certificate")
 

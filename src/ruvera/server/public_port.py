@@ -4,10 +4,9 @@ import asyncio
 import logging
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from functools import partial
-from typing import cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -17,90 +16,26 @@ from ruvera.net.tcp_options import defer_accept
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.device_socket import DeviceProtocol, is_parsable_request
+from ruvera.server.device_socket import DeviceEndpoint
 from ruvera.server.reader_budget import BUDGET_KEY
 from ruvera.server.reader_connection import (
-    HEADER_TERMINATOR,
     MAX_REQUEST_BYTES,
     ReaderConnection,
     create_request,
     dispatch_request,
-    exceeds_request_limit,
+)
+from ruvera.server.request_router import (
+    MAX_HANDSHAKE_COUNT,
+    MAX_READER_COUNT,
+    create_router_factory,
 )
 from ruvera.server.responses import JsonErrorHandler, build_common_headers
 from ruvera.server.sockets import TlsListener, set_unacknowledged_timeout
+from ruvera.server.tls_worker_pool import TlsWorkerPool
 
 IDLE_TIMEOUT_S = 30.0
 UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 SHUTDOWN_TIMEOUT_S = 0.2
-REQUEST_TIMEOUT_S = 20.0
-# Each class of connections has its own bound. The gateway bounds those of devices.
-MAX_HANDSHAKE_COUNT = 512
-MAX_UNROUTED_COUNT = 512
-MAX_READER_COUNT = 512
-MAX_LARGE_DEVICE_COUNT = 1024
-
-_VOTE_REQUEST_PREFIXES = (b"GET /v1/vote ", b"GET /v1/vote?")
-
-
-class RequestRouter(asyncio.Protocol):
-    """Reads a connection's first request, then hands the connection to picows or to aiohttp.
-
-    aiohttp's own WebSockets cost half as much again per device.
-    See journal/decisions/server-transport.md.
-    """
-
-    def __init__(
-        self,
-        create_device_protocol: Callable[[], DeviceProtocol],
-        create_http_protocol: Callable[[], asyncio.Protocol],
-        unrouted: ConnectionPool,
-        readers: ConnectionPool,
-    ) -> None:
-        self._create_device_protocol = create_device_protocol
-        self._create_http_protocol = create_http_protocol
-        self._unrouted = unrouted
-        self._readers = readers
-        self._request = b""
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        loop = asyncio.get_running_loop()
-        self._request_timer = loop.call_later(REQUEST_TIMEOUT_S, self._transport.abort)
-        self._unrouted.add_transport(self._transport)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._release_transport()
-
-    def data_received(self, data: bytes) -> None:
-        self._request += data
-        if exceeds_request_limit(self._request):
-            self._transport.abort()
-        elif HEADER_TERMINATOR not in self._request.lstrip(b"\r\n"):
-            return
-        elif self._request.startswith(_VOTE_REQUEST_PREFIXES) and is_parsable_request(
-            self._request.partition(HEADER_TERMINATOR)[0]
-        ):
-            device_protocol = self._create_device_protocol()
-            self._attach_protocol(device_protocol)
-            try:
-                device_protocol.handle_request(self._request)
-            except UnicodeEncodeError:
-                # picows cannot encode its error response if it quotes a header that is not UTF-8.
-                self._transport.abort()
-        else:
-            connection = ReaderConnection(self._create_http_protocol(), self._readers)
-            self._attach_protocol(connection)
-            connection.data_received(self._request)
-
-    def _release_transport(self) -> None:
-        self._request_timer.cancel()
-        self._unrouted.remove_transport(self._transport)
-
-    def _attach_protocol(self, protocol: asyncio.BaseProtocol) -> None:
-        self._release_transport()
-        self._transport.set_protocol(protocol)
-        protocol.connection_made(self._transport)
 
 
 def _is_server_fault(record: logging.LogRecord) -> bool:
@@ -116,10 +51,11 @@ async def serve_public_port(
     gateway: Gateway,
     admission: AdmissionControl,
     manifest_digest: bytes,
+    tls_workers: TlsWorkerPool,
 ) -> AsyncIterator[None]:
     """Accept connections on `listening_socket` for the duration of the context."""
     logging.getLogger("aiohttp.server").addFilter(_is_server_fault)
-    unrouted, readers = ConnectionPool(MAX_UNROUTED_COUNT), ConnectionPool(MAX_READER_COUNT)
+    readers = ConnectionPool(MAX_READER_COUNT)
     runner = web.AppRunner(
         application,
         shutdown_timeout=SHUTDOWN_TIMEOUT_S,
@@ -147,15 +83,28 @@ async def serve_public_port(
     )
     set_unacknowledged_timeout(listening_socket, UNACKNOWLEDGED_TIMEOUT_MS)
     defer_accept(listening_socket)
-    create_protocol = partial(
-        DeviceProtocol, gateway, error_headers, ConnectionPool(MAX_LARGE_DEVICE_COUNT)
+
+    def create_reader_protocol() -> ReaderConnection:
+        return ReaderConnection(create_http_protocol(), readers)
+
+    endpoint = DeviceEndpoint(
+        gateway.open_session,
+        gateway.max_frame_bytes,
+        gateway.max_join_bytes,
+        error_headers,
     )
-    create_router = partial(RequestRouter, create_protocol, create_http_protocol, unrouted, readers)
     listener = TlsListener(
-        listening_socket, context, create_router, admission.admit_connection, MAX_HANDSHAKE_COUNT
+        listening_socket,
+        context,
+        create_router_factory(endpoint, create_reader_protocol),
+        admission.admit_connection,
+        MAX_HANDSHAKE_COUNT,
+        tls_workers.delegate_connection,
     )
+    tls_workers.start_workers(gateway.open_session, create_reader_protocol)
     try:
         yield
     finally:
         listener.close()
+        await tls_workers.stop_workers()
         await runner.cleanup()

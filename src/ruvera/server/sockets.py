@@ -129,7 +129,8 @@ class TlsListener:
     Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
 
     Only one deferred connection starts its handshake in each iteration of the event loop, so they
-    delay neither the others nor the accept queue.
+    delay neither the others nor the accept queue. Each other one is first offered to
+    `delegate_connection`, which returns whether another process has taken it.
     """
 
     def __init__(
@@ -141,7 +142,9 @@ class TlsListener:
             AcceptDecision.START
         ),
         max_pending_handshakes: int = 1024,
+        delegate_connection: Callable[[socket.socket], bool] = lambda _: False,
     ) -> None:
+        self._delegate_connection = delegate_connection
         self._socket = listening_socket
         self._context = context
         self._create_protocol = create_protocol
@@ -153,8 +156,7 @@ class TlsListener:
         self._loop = asyncio.get_running_loop()
         self._is_closed = False
         listening_socket.setblocking(False)
-        listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        delay_acknowledgements(listening_socket)
+        self._set_socket_options()
         self._start_accepting()
 
     def close(self) -> None:
@@ -169,6 +171,13 @@ class TlsListener:
         for transport in list(self._transports):
             transport.abort()
 
+    def _set_socket_options(self) -> None:
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        delay_acknowledgements(self._socket)
+
+    def _accept_socket(self) -> socket.socket:
+        return self._socket.accept()[0]
+
     def _start_accepting(self) -> None:
         if not self._is_closed:
             self._loop.add_reader(self._socket, self._accept_connections)
@@ -181,7 +190,7 @@ class TlsListener:
         handshake_count = 0
         for _ in range(MAX_ACCEPTS_PER_ITERATION):
             try:
-                tcp_socket, _ = self._socket.accept()
+                tcp_socket = self._accept_socket()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:
@@ -194,7 +203,7 @@ class TlsListener:
                 tcp_socket.close()
             elif decision is AcceptDecision.DEFER:
                 self._defer_handshake(tcp_socket)
-            else:
+            elif not self._delegate_connection(tcp_socket):
                 self._start_handshake(tcp_socket)
                 handshake_count += 1
                 if handshake_count >= MAX_HANDSHAKES_PER_ITERATION:

@@ -1,4 +1,4 @@
-"""Entry point of a worker process, whose stdin is a socket to its server.
+"""Entry point of a job worker, whose stdin is a socket to its server.
 
 It reads the manifest, sends a reply without a result, and then answers each job in order.
 It has no key, no file and no log.
@@ -7,30 +7,20 @@ It has no key, no file and no log.
 import pickle
 import signal
 import socket
-import sys
 import time
-from collections.abc import Iterator
 
 import ruvera.protocol.evidence  # noqa: F401  (The first job would wait for this import.)
 from ruvera.election.manifest import decode_manifest
 from ruvera.runtime import execute_job
-from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.garbage_collection import reduce_collection_pauses
-from ruvera.server.job_encoding import FRAME_LENGTH, WorkerReply, encode_frame, register_manifest
+from ruvera.server.job_encoding import WorkerReply, encode_frame, register_manifest
 from ruvera.server.memory_usage import read_peak_rss_bytes
-from ruvera.server.parent_death import request_kill_on_parent_exit
+from ruvera.server.worker_setup import connect_to_server, read_frame
 
 # These are CPU times.
 PROGRESS_INTERVAL_S = 0.05
 MEMORY_SAMPLE_INTERVAL_S = 0.1
 MAX_JOB_CPU_S = 10.0  # Far above the verification of the largest draft.
-
-
-def read_frames(connection: socket.socket) -> Iterator[bytes]:
-    """Yield the payload of each frame, until the server closes `connection`."""
-    with connection.makefile("rb") as reader:
-        while header := reader.read(FRAME_LENGTH.size):
-            yield reader.read(*FRAME_LENGTH.unpack(header))
 
 
 class JobRunner:
@@ -42,12 +32,13 @@ class JobRunner:
         self._next_sample_s = 0.0
         self._job_start_s: float | None = None
 
-    def run_jobs(self, frames: Iterator[bytes]) -> None:
-        """Report that this worker is ready, and answer `frames` in order."""
+    def run_jobs(self) -> None:
+        """Report that this worker is ready, and answer the jobs in order."""
         self._send_reply()
         signal.signal(signal.SIGVTALRM, self._report_progress)
         signal.setitimer(signal.ITIMER_VIRTUAL, PROGRESS_INTERVAL_S, PROGRESS_INTERVAL_S)
-        for frame in frames:
+        while True:
+            frame = read_frame(self._connection)
             self._job_start_s = time.process_time()
             result = execute_job(pickle.loads(frame))
             self._job_start_s = None
@@ -70,16 +61,10 @@ class JobRunner:
 
 def main() -> None:
     """Run jobs until the server exits."""
-    disable_core_dumps()
-    request_kill_on_parent_exit()
-    # A terminal or systemd sends these to all processes of the server, which handles them.
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.SIG_IGN)
-    connection = socket.socket(fileno=sys.stdin.fileno())
-    frames = read_frames(connection)
-    register_manifest(decode_manifest(pickle.loads(next(frames))))
+    connection = connect_to_server()
+    register_manifest(decode_manifest(pickle.loads(read_frame(connection))))
     reduce_collection_pauses()
-    JobRunner(connection).run_jobs(frames)
+    JobRunner(connection).run_jobs()
 
 
 if __name__ == "__main__":
