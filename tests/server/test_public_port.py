@@ -1,7 +1,6 @@
 import asyncio
 import gc
 import socket
-import ssl
 import sys
 import time
 import weakref
@@ -35,33 +34,34 @@ from ruvera.server.client_hello import (
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.cpu_scheduler import CpuScheduler
 from ruvera.server.sockets import AcceptDecision
+from tests.server.device_connections import (
+    UPGRADE_REQUEST,
+    RecordingSession,
+    count_received_packets,
+    encode_frame,
+    open_raw_websocket,
+    send_client_hello,
+    start_with_tls_worker,
+)
 from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
 TLS_HANDSHAKE_TYPE = b"\x16"
-UPGRADE_REQUEST = (
-    b"GET /v1/vote HTTP/1.1\r\nHost: test\r\nUpgrade: websocket\r\n"
-    b"Connection: keep-alive, Upgrade\r\nSec-WebSocket-Version: 13\r\n"
-    b"Sec-WebSocket-Extensions: permessage-deflate\r\nOrigin: https://page.test\r\n"
-    b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
-)
-
-
-class RecordingSession:
-    is_seated = False
-
-    def __init__(self, connection):
-        self.connection, self.frames, self.is_disconnected = connection, [], False
-
-    def handle_frame(self, data):
-        self.frames.append(data)
-
-    def handle_disconnect(self):
-        self.is_disconnected = True
+WITH_AND_WITHOUT_WORKER = pytest.mark.parametrize("has_tls_worker", [False, True])
 
 
 @pytest.fixture
-async def sessions(deployment, monkeypatch):
+def has_tls_worker():
+    return False
+
+
+@pytest.fixture
+async def sessions(deployment, monkeypatch, has_tls_worker):
+    if has_tls_worker:
+        server = await start_with_tls_worker(deployment, monkeypatch)
+        yield server.sessions
+        assert (server.local_count, server.pool.failure_count) == (0, 0)
+        return
     sessions = []
 
     def open_session(_gateway, connection):
@@ -70,27 +70,10 @@ async def sessions(deployment, monkeypatch):
 
     monkeypatch.setattr(Gateway, "open_session", open_session)
     await deployment.start_server(0)
-    return sessions
+    yield sessions
 
 
-def encode_frame(opcode, payload, is_final=True):
-    """Return a client frame with an all-zero mask."""
-    size = len(payload)
-    length = bytes([0x80 | size]) if size < 126 else b"\xfe" + size.to_bytes(2)
-    return bytes([is_final << 7 | opcode]) + length + bytes(4) + payload
-
-
-async def open_raw_websocket(deployment):
-    reader, writer = await deployment.open_stream()
-    for part in (UPGRADE_REQUEST[:6], UPGRADE_REQUEST[6:-1], UPGRADE_REQUEST[-1:]):
-        writer.write(part)
-        await asyncio.sleep(0.005)
-    response = await reader.readuntil(b"\r\n\r\n")
-    assert b"s3pPLMBiTxaQ9kYGzzhZRbK+xOo=" in response
-    assert b"deflate" not in response
-    return reader, writer
-
-
+@WITH_AND_WITHOUT_WORKER
 async def test_hello_header_up_to_the_limit_is_the_first_message(deployment, sessions):
     hello = bytes(MAX_HELLO_BYTES)
     url, headers = deployment.build_url("/v1/vote"), {HELLO_HEADER: encode_hello_header(hello)}
@@ -99,6 +82,7 @@ async def test_hello_header_up_to_the_limit_is_the_first_message(deployment, ses
         await wait_until(lambda: sessions[0].frames == [hello, b"deal"])
 
 
+@WITH_AND_WITHOUT_WORKER
 async def test_frame_in_the_query_is_the_first_message(deployment, sessions):
     frame = bytes(range(256))
     url, query = deployment.build_url("/v1/vote"), {FRAME_PARAMETER: encode_hello_header(frame)}
@@ -111,6 +95,7 @@ async def test_frame_in_the_query_is_the_first_message(deployment, sessions):
     ["not base64", "é", encode_hello_header(bytes(MAX_HELLO_BYTES + 1))],
     ids=["malformed", "not_ascii", "oversized"],
 )
+@WITH_AND_WITHOUT_WORKER
 async def test_invalid_hello_header_is_refused_without_a_session(deployment, sessions, value):
     url = deployment.build_url("/v1/vote")
     for options in ({"headers": {HELLO_HEADER: value}}, {"params": {FRAME_PARAMETER: value}}):
@@ -119,6 +104,7 @@ async def test_invalid_hello_header_is_refused_without_a_session(deployment, ses
         assert (error.value.status, sessions) == (400, [])
 
 
+@WITH_AND_WITHOUT_WORKER
 async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(deployment, sessions):
     messages = [b"", b"hello", bytes(compute_max_device_frame_bytes(deployment.manifest))]
     async with deployment.session.ws_connect(deployment.build_url("/v1/vote")) as websocket:
@@ -141,6 +127,7 @@ async def test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close(dep
         (WSMsgType.BINARY, 1, WSCloseCode.MESSAGE_TOO_BIG),
     ],
 )
+@WITH_AND_WITHOUT_WORKER
 async def test_invalid_message_gets_a_close_code(
     deployment, sessions, opcode, excess_size, expected_code
 ):
@@ -152,6 +139,7 @@ async def test_invalid_message_gets_a_close_code(
     assert sessions[0].frames == []
 
 
+@WITH_AND_WITHOUT_WORKER
 async def test_fragments_are_joined_around_a_ping(deployment, sessions):
     reader, writer = await open_raw_websocket(deployment)
     writer.write(encode_frame(WSMsgType.BINARY, b"first ", is_final=False))
@@ -207,6 +195,7 @@ async def test_large_buffers_evict_no_seated_device(small_pools, deployment, ses
         writer.transport.abort()
 
 
+@WITH_AND_WITHOUT_WORKER
 async def test_frames_in_the_same_write_as_the_upgrade_are_delivered(deployment, sessions):
     _, writer = await deployment.open_stream()
     messages = [bytes([index]) * 1500 for index in range(10)]
@@ -216,6 +205,7 @@ async def test_frames_in_the_same_write_as_the_upgrade_are_delivered(deployment,
     writer.transport.abort()
 
 
+@WITH_AND_WITHOUT_WORKER
 async def test_device_that_stops_reading_is_dropped(deployment, sessions):
     _, writer = await open_raw_websocket(deployment)
     for _ in range(200):
@@ -251,6 +241,7 @@ async def fetch_response_header(deployment, request):
 
 
 @pytest.mark.parametrize("data", INVALID_REQUESTS)
+@WITH_AND_WITHOUT_WORKER
 async def test_error_outside_the_routes_names_the_election(deployment, sessions, data):
     header = await fetch_response_header(deployment, data)
     assert " 400 " in header and f"ruvera-manifest: {deployment.manifest.digest.hex()}" in header
@@ -381,18 +372,6 @@ async def test_only_a_reader_gets_a_handshake_after_waiting_in_the_accept_queue(
     assert await stream.read(1) == TLS_HANDSHAKE_TYPE
     writer.transport.abort()
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
-
-
-def send_client_hello(deployment, alpn_protocols):
-    """Return a connection that has sent a ClientHello, without running the event loop."""
-    context, client_hello = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO()
-    context.check_hostname = False
-    context.set_alpn_protocols(alpn_protocols)
-    with suppress(ssl.SSLWantReadError):
-        context.wrap_bio(ssl.MemoryBIO(), client_hello).do_handshake()
-    tcp_socket = socket.create_connection((HOST, deployment.manifest.servers[0].port))
-    tcp_socket.sendall(client_hello.read())
-    return tcp_socket
 
 
 @pytest.fixture
@@ -582,12 +561,6 @@ async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessio
     await wait_for_disconnect(reader, writer)
     assert not sessions
     assert not [record for record in caplog.records if record.exc_info]
-
-
-def count_received_packets(writer):
-    """Return the field tcpi_data_segs_in of Linux's struct tcp_info."""
-    data = writer.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 156)
-    return int.from_bytes(data[152:], sys.byteorder)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")

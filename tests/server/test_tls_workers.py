@@ -6,81 +6,37 @@ import signal
 import ssl
 from dataclasses import replace
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from ruvera.client.transport import open_websocket
-from ruvera.node.gateway.gateway import Gateway
-from ruvera.server import admission, process, sockets, tls_worker_pool, worker_supervisor
-from ruvera.server.peer_transport import PeerTransport
+from ruvera.server import worker_supervisor
 from ruvera.server.request_router import MAX_LARGE_DEVICE_COUNT
 from ruvera.server.tls_worker_pool import compute_tls_worker_count
 from ruvera.server.worker_frames import FrameSplitter, build_frame
-from tests.server.support import wait_for_disconnect, wait_until
-from tests.server.test_browser_certificate import NAME, ROOT, issue_certificate, write_chain
-from tests.server.test_public_port import (  # noqa: F401  (These tests also run with a worker.)
+from tests.server.certificates import issue_certificate, write_chain
+from tests.server.device_connections import (
     UPGRADE_REQUEST,
     RecordingSession,
     count_received_packets,
     encode_frame,
-    open_raw_websocket,
     send_client_hello,
-    test_device_that_stops_reading_is_dropped,
-    test_error_outside_the_routes_names_the_election,
-    test_fragments_are_joined_around_a_ping,
-    test_frame_in_the_query_is_the_first_message,
-    test_frames_in_the_same_write_as_the_upgrade_are_delivered,
-    test_hello_header_up_to_the_limit_is_the_first_message,
-    test_invalid_hello_header_is_refused_without_a_session,
-    test_invalid_message_gets_a_close_code,
-    test_messages_up_to_the_limit_pass_and_the_last_precedes_the_close,
+    start_with_tls_worker,
 )
+from tests.server.support import wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
+NAME = "server-0.tally.test"
 HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n"
 
 
 @pytest.fixture
 async def server(deployment, monkeypatch, tmp_path):
-    """A server with one TLS worker. `local_count` counts the handshakes of the server itself."""
-    server = SimpleNamespace(sessions=[], process_ids=[], local_count=0)
-    start_module, start_handshake = (
-        tls_worker_pool.start_module,
-        sockets.TlsListener._start_handshake,
-    )
-
-    def open_session(_gateway, connection):
-        server.sessions.append(RecordingSession(connection))
-        return server.sessions[-1]
-
-    def record_process(*arguments, **options):
-        child = start_module(*arguments, **options)
-        server.process_ids.append(child.pid)
-        return child
-
-    def create_pool(settings, _worker_count):
-        server.pool = tls_worker_pool.TlsWorkerPool(settings, 1)
-        return server.pool
-
-    def record_handshake(listener, tcp_socket):
-        server.local_count += 1
-        start_handshake(listener, tcp_socket)
-
-    monkeypatch.setattr(Gateway, "open_session", open_session)
+    files = write_chain(tmp_path / "browser.pem", issue_certificate(NAME))
+    deployment.options[0] = replace(deployment.options[0], browser_certificate=files)
     monkeypatch.setattr("ruvera.node.gateway.gateway.compute_max_join_bytes", lambda _: 0)
-    monkeypatch.setattr(tls_worker_pool, "start_module", record_process)
-    monkeypatch.setattr(process, "TlsWorkerPool", create_pool)
-    monkeypatch.setattr(sockets.TlsListener, "_start_handshake", record_handshake)
-    monkeypatch.setattr(admission, "MAX_ACCEPT_DELAY_S", 60.0)
-    monkeypatch.setattr(worker_supervisor, "MIN_RESTART_DELAY_S", 0.01)
-    deployment.tls_context.set_alpn_protocols(["http/1.1"])
-    server.files = write_chain(tmp_path / "browser.pem", issue_certificate(NAME, ROOT))
-    options = replace(deployment.options[0], browser_certificate=server.files)
-    server.reload_certificate = await process.start_components(
-        deployment._resources[0], options, process.load_configuration(options), PeerTransport
-    )
-    await wait_until(lambda: server.pool.ready_count)
+    server = await start_with_tls_worker(deployment, monkeypatch)
+    server.files = files
     return server
 
 
@@ -214,7 +170,7 @@ async def test_worker_reloads_the_browser_certificate(deployment, server, sessio
     path = server.files.certificate_path
     assert await fetch_browser_certificate(deployment) in path.read_text()
     connection, session = await open_device(deployment, server)
-    write_chain(path, issue_certificate(NAME, ROOT))
+    write_chain(path, issue_certificate(NAME))
     server.reload_certificate()
     session.connection.send(b"after the reload")
     assert await connection.receive() == b"after the reload"

@@ -103,7 +103,8 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
     "--workers",
     "worker_count",
     type=click.IntRange(0, MAX_WORKER_COUNT),
-    help="Processes that verify ballots.  [default: one for each further core, at most "
+    help="Processes that verify ballots. Up to 3 more run TLS.  "
+    "[default: one for each further core, at most "
     f"{MAX_DEFAULT_WORKER_COUNT}; 0 if servers share the host]",
 )
 def start_server(
