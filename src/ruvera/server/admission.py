@@ -56,6 +56,14 @@ def get_accept_delay_s(tcp_socket: socket.socket) -> float:
     return float(_LAST_DATA_RECEIVED_MS.unpack(data)[0] / 1000)
 
 
+def read_busy_time_s() -> float:
+    """Return for how long this thread has run or, on Linux, also waited for a core."""
+    if sys.platform != "linux":
+        return time.thread_time()
+    with open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
+        return sum(map(int, file.read(64).split()[:2])) / 1e9
+
+
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 
@@ -69,13 +77,16 @@ class AdmissionControl:
         gateway: Gateway,
         descriptor_limit: int,
         get_job_delay_s: Callable[[], float] = lambda: 0.0,
+        get_busy_time_s: Callable[[], float] = read_busy_time_s,
     ) -> None:
         self._get_job_delay_s = get_job_delay_s
         self.refused_count = 0
         self._runtime = runtime
         self._gateway = gateway
         self._descriptor_limit = descriptor_limit
-        self._last_sample_s = time.monotonic()
+        self._last_sample_s = runtime.get_monotonic_s()
+        self._get_busy_time_s = get_busy_time_s
+        self._busy_time_s = get_busy_time_s()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
         self._throttle_rate = UNTHROTTLED_RATE
         self._throttle_tokens = dict.fromkeys(ClientKind, UNTHROTTLED_RATE)
@@ -84,29 +95,31 @@ class AdmissionControl:
     def admit_connection(self, tcp_socket: socket.socket) -> AcceptDecision:
         """Return whether, and with which priority, to serve the newly accepted `tcp_socket`."""
         kind = classify_client(tcp_socket)
-        if self._throttle_tokens[kind] <= 0 or not self._can_serve(tcp_socket, kind):
+        # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
+        has_descriptor = tcp_socket.fileno() < PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit
+        if not has_descriptor or not self.admit_client(kind, lambda: get_accept_delay_s(tcp_socket)):
             self.refused_count += 1
             return AcceptDecision.REFUSE
-        if self._gateway.should_prioritize_replay:
-            self._handshake_tokens -= 1
-        self._throttle_tokens[kind] -= 1
         return AcceptDecision.START if kind is ClientKind.DEVICE else AcceptDecision.DEFER
 
-    def _can_serve(self, tcp_socket: socket.socket, kind: ClientKind) -> bool:
-        # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
-        if tcp_socket.fileno() >= PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit:
-            return False
-        if self._gateway.should_prioritize_replay and self._handshake_tokens < 1:
+    def admit_client(self, kind: ClientKind, get_delay_s: Callable[[], float]) -> bool:
+        """Take the tokens for a client that connected `get_delay_s()` ago, and return success."""
+        is_replaying = self._gateway.should_prioritize_replay
+        if self._throttle_tokens[kind] <= 0 or (is_replaying and self._handshake_tokens < 1):
             return False
         # A reader tries each server only once, so its connection is never stale.
-        return kind is not ClientKind.DEVICE or get_accept_delay_s(tcp_socket) <= MAX_ACCEPT_DELAY_S
+        if kind is ClientKind.DEVICE and get_delay_s() > MAX_ACCEPT_DELAY_S:
+            return False
+        self._handshake_tokens -= is_replaying
+        self._throttle_tokens[kind] -= 1
+        return True
 
     def _schedule_sample(self) -> None:
         delay_s = compute_tick_delay_s(self._runtime, TICK_INTERVAL_S)
         self._runtime.call_later(delay_s, lambda: self._sample_lag(delay_s))
 
     def _sample_lag(self, delay_s: float) -> None:
-        elapsed_s = time.monotonic() - self._last_sample_s
+        elapsed_s = self._runtime.get_monotonic_s() - self._last_sample_s
         self._last_sample_s += elapsed_s
         self._schedule_sample()
         # The queue of the workers delays voters as the queue of the event loop does.
