@@ -18,7 +18,7 @@ from ruvera.election.manifest import ServerInfo
 from ruvera.node.node import TallyNode
 from ruvera.protocol.evidence import verify_draft_proofs
 from ruvera.protocol.roster import derive_cluster, verify_certificate, verify_members
-from ruvera.runtime import Runtime, Storage
+from ruvera.runtime import Runtime, Storage, execute_job
 from ruvera.serialization import Record
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.client_hello import ClientKind
@@ -57,6 +57,12 @@ class Core(SimulatedRuntime):
         self._queue.append((callback, arguments))
         if not self._is_busy:
             self._run_next_callback()
+
+    def run_job(self, job: Callable[[], Any], on_result: Callable[[Any], None]) -> None:
+        def finish_job() -> None:
+            on_result(execute_job(job))
+
+        self.schedule(0, finish_job)
 
     def _run_next_callback(self) -> None:
         self._is_busy = bool(self._queue)

@@ -14,6 +14,7 @@ from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
 from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.liveness import LivenessMonitor
+from ruvera.node.server_loads import ServerLoads
 from ruvera.protocol.frames import Join
 from ruvera.runtime import Runtime, Storage
 
@@ -38,6 +39,11 @@ class NodeContext:
     def state(self) -> ElectionState:
         """The election state after the committed entries."""
         return self.machine.committed
+
+    @property
+    def loads(self) -> ServerLoads:
+        """The CPU load of the servers."""
+        return self.liveness.loads
 
     @property
     def electorate(self) -> Electorate:

@@ -6,6 +6,7 @@ from math import ceil, inf
 from ruvera.consensus.liveness import MAX_LAG_S
 from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import Manifest
+from ruvera.node.server_loads import ServerLoads
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
@@ -48,6 +49,7 @@ class LivenessMonitor:
         self._runtime = runtime
         self._manifest = manifest
         self._replica = replica
+        self.loads = ServerLoads(runtime, manifest, replica)
         self._unanswered_counts: dict[int, int] = {}
         self._pong_times_s: dict[int, float] = {}
         self._lag_times_s: dict[int, float] = {}

@@ -126,6 +126,9 @@ class AdmissionControl:
         lag_s = min(max(elapsed_s - delay_s, self._get_job_delay_s()), MAX_LAG_SAMPLE_S)
         load = self._gateway.load
         load.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - load.event_loop_lag_s)
+        busy_time_s = self._get_busy_time_s()
+        load.record_busy_time(busy_time_s - self._busy_time_s, elapsed_s)
+        self._busy_time_s = busy_time_s
         self._throttle_rate = rate = min(
             self._gateway.get_max_connection_rate(),
             THROTTLE_RELEASE_FACTOR * self._throttle_rate,

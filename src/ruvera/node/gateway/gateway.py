@@ -188,7 +188,8 @@ class Gateway:
                 self._driver.perform_actions(cast, cast.handle_reply(frame, data))
 
     def _is_congested(self) -> bool:
-        return self.is_overloaded or self.load.is_event_loop_busy or self._recorder.is_delayed
+        is_busy = self.load.is_event_loop_busy or self._context.loads.is_busy
+        return is_busy or self.is_overloaded or self._recorder.is_delayed
 
     def _schedule_admissions(self) -> None:
         self._scheduler.schedule_admissions()
@@ -227,6 +228,9 @@ class Gateway:
         with admission.end_on_refusal(self._context, session, frame.voter_index):
             admission.verify_open(context, clock, frame)
             is_current = session.state is State.WELCOME_BARRIER
+            if not is_current and (server := self.load.select_referral()) is not None:
+                session.redirect(server_index=server)
+                return
             may_refuse = not is_current and admission.may_welcome_refuse(context, clock, frame)
             if may_refuse or needs_receipt_barrier(context, frame.voter_index):
                 self._call_after_barrier(

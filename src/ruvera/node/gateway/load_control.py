@@ -1,6 +1,7 @@
 """Adapts a gateway's concurrency limit and heartbeat interval to the lag of the servers."""
 
 from collections.abc import Mapping
+from math import exp
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import heartbeats
@@ -9,6 +10,7 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.server_loads import BUSY_LOAD
 from ruvera.node.timing import ROUND_TIMEOUT_S
 
 CONGESTED_LAG_S = 0.08
@@ -20,10 +22,16 @@ MIN_TOTAL_VOTER_COUNT = 4 * MIN_LIMIT
 MIN_VOTER_COUNT = 6
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
+CPU_SHARE_WINDOW_S = 1.5
+# An open page moves to a server whose load is lower by over MIN_LOAD_DIFFERENCE. It casts about
+# 15 s later, so a greater REFERRAL_GAIN would make the loads oscillate.
+MIN_LOAD_DIFFERENCE = 0.1
+REFERRAL_GAIN = 2.5
+MAX_REFERRAL_SHARE = 0.7
 
 
 class LoadControl:
-    """The driver sets `event_loop_lag_s`."""
+    """On every tick, the driver sets `event_loop_lag_s` and calls `record_busy_time`."""
 
     def __init__(
         self,
@@ -34,6 +42,7 @@ class LoadControl:
         admitted: Mapping[bytes, Cast],
     ) -> None:
         self.event_loop_lag_s = 0.0
+        self._cpu_share = 0.0
         self.heartbeat_policy = heartbeats.HeartbeatPolicy()
         self.limit = ConcurrencyLimit()
         self._context = context
@@ -53,9 +62,26 @@ class LoadControl:
         is_endorser = self._context.runtime.server_index in replica.surge_endorsers
         return (replica.is_leader or is_endorser) and self._placement.is_exempt()
 
+    def record_busy_time(self, busy_s: float, elapsed_s: float) -> None:
+        """Record that the event loop was busy for `busy_s` of the last `elapsed_s`."""
+        if elapsed_s > 0:
+            weight = 1 - exp(-elapsed_s / CPU_SHARE_WINDOW_S)
+            self._cpu_share += weight * (busy_s / elapsed_s - self._cpu_share)
+        self._context.loads.record_sample(self._cpu_share, self.event_loop_lag_s)
+
+    def select_referral(self) -> int | None:
+        """Return a less loaded gateway for a page that has just opened, or None to keep it."""
+        loads = self._context.loads
+        if loads.own_load < BUSY_LOAD:
+            return None
+        server = self._placement.select_spare_server()
+        difference = min(loads.own_load, 1.0) - loads.get_load(server) - MIN_LOAD_DIFFERENCE
+        share = min(REFERRAL_GAIN * difference, MAX_REFERRAL_SHARE)
+        return server if self._context.runtime.rng.random() < share else None
+
     def update_heartbeat_policy(self) -> None:
         """Derive `heartbeat_policy` from the current load and availability."""
-        is_busy = self.is_event_loop_busy or self.limit.is_reduced
+        is_busy = self.is_event_loop_busy or self.limit.is_reduced or self._context.loads.is_busy
         self._availability.is_busy = is_busy
         is_busy = is_busy or self._placement.is_surging()
         self.heartbeat_policy = heartbeats.HeartbeatPolicy(

@@ -4,6 +4,7 @@ Every server derives this from the ledger and the leader's list of live servers.
 disagree for a moment only cost time.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from itertools import chain, zip_longest
 from statistics import mode
@@ -37,6 +38,8 @@ MAX_EXEMPT_ENDORSER_SHARE = 0.25
 # their packets; see journal/decisions/ballot-cpu.md.
 COORDINATION_COST = 9.0
 SURGE_HOLDERS_PER_REGION = 2
+# The nearest regions supply a cluster's holders only below this mean load.
+MAX_NEAR_LOAD = 0.55
 # Applied at each new cluster, so that a region's load reflects about the last 100.
 LOAD_DECAY_FACTOR = 0.99
 # A gateway that fills clusters alone and coordinates them forwards no frame, but its voters wait
@@ -136,11 +139,18 @@ class Placement:
         unreachable = self._context.liveness.unreachable_servers
         region = mode(self._regions[gateway] for gateway in gateways)
         workers = [item for item in self._get_workers(region) if item not in unreachable]
-        return self._context.runtime.rng.choice(workers or [own_index])
+        return self._context.loads.select_server(workers or [own_index])
 
     def select_gateway(self) -> int:
-        """Return a random server of this region that takes roles."""
+        """Return a random server that takes roles: of this region, unless some are busy."""
+        if self._context.loads.has_reports:
+            return self.select_spare_server()
         return self._context.runtime.rng.choice(self._get_workers(self._own_region))
+
+    def select_spare_server(self) -> int:
+        """Return a server of any region that takes roles, and probably has spare CPU time."""
+        self._refresh_workers()
+        return self._context.loads.select_server(list(chain(*self._workers.values())))
 
     def select_nearest_servers(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` other live servers at random: of this region, then the nearest."""
@@ -149,7 +159,7 @@ class Placement:
         unreachable = context.liveness.unreachable_servers
         servers = [item for item in self._get_workers(self._own_region) if item not in avoided]
         if len(servers) >= count and not unreachable:
-            return context.runtime.rng.sample(servers, count)
+            return context.loads.sample_servers(servers, count)
         return sorted(
             (server for server in context.replica.live_servers if server not in avoided),
             key=lambda server: (
@@ -176,18 +186,42 @@ class Placement:
                 [server for server in self._workers.get(item, ()) if server not in avoided]
                 for item in (region, self._own_region)
             )
-            if min(len(remote), len(local)) >= max(count, MIN_SURGE_REGION_SIZE):
-                rng = context.runtime.rng
-                return rng.sample(remote, count - count // 2) + rng.sample(local, count // 2)
+            is_large = min(len(remote), len(local)) >= max(count, MIN_SURGE_REGION_SIZE)
+            if is_large and max(map(context.loads.get_mean_load, (remote, local))) < MAX_NEAR_LOAD:
+                sample_servers = context.loads.sample_servers
+                remote = sample_servers(remote, count - count // 2)
+                return remote + sample_servers(local, count // 2)
         return self.select_holders(count, [own_index])
 
     def select_holders(self, count: int, excluded: Collection[int]) -> list[int]:
         """Return up to `count` random live servers, spread over the regions.
 
-        The first holders also attest, so the other regions lead, in ascending order of load. In a
-        surge each takes two holders, which spares the busiest region.
+        The first holders also attest, so they are those with spare CPU time.
         """
         self._refresh_workers()
+        is_measured = self._context.loads.has_reports
+        list_candidates = self._list_holders_by_load if is_measured else self._list_holders_by_region
+        liveness = self._context.liveness
+        avoided = liveness.unreachable_servers | liveness.exempt_servers
+        servers = [*list_candidates(count, excluded), *self._context.replica.live_servers]
+        holders = [server for server in dict.fromkeys(servers) if server not in excluded]
+        return sorted(holders, key=avoided.__contains__)[:count]
+
+    def _list_holders_by_load(self, count: int, excluded: Collection[int]) -> list[int]:
+        """Limit each region's share of the first holders, so that they span three regions."""
+        servers = [item for item in chain(*self._workers.values()) if item not in excluded]
+        sample = self._context.loads.sample_servers(servers, min(4 * count, len(servers)))
+        counts, ranks = Counter([self._own_region]), {}
+        for server in sample:
+            ranks[server] = counts[self._regions[server]] // SURGE_HOLDERS_PER_REGION
+            counts[self._regions[server]] += 1
+        sample.sort(key=ranks.__getitem__)
+        # With one other holder, only a remote one protects the evidence from a region's loss.
+        remote = next((item for item in sample if self._regions[item] != self._own_region), None)
+        return sample if remote is None else [remote, *sample]
+
+    def _list_holders_by_region(self, count: int, excluded: Collection[int]) -> list[int]:
+        """The other regions lead, in ascending order of their clusters. In a surge each has two."""
         rng = self._context.runtime.rng
         regions = sorted(
             self._workers,
@@ -204,15 +238,7 @@ class Placement:
         samples = [[server for server in sample if server not in excluded] for sample in samples]
         first_count = SURGE_HOLDERS_PER_REGION if self.is_surging() else 1
         candidates = [server for sample in samples for server in sample[:first_count]]
-        candidates += [server for row in zip_longest(*samples) for server in row]
-        liveness = self._context.liveness
-        avoided = liveness.unreachable_servers | liveness.exempt_servers
-        holders = [
-            server
-            for server in dict.fromkeys([*candidates, *self._context.replica.live_servers])
-            if server is not None and server not in excluded
-        ]
-        return sorted(holders, key=avoided.__contains__)[:count]
+        return candidates + [x for row in zip_longest(*samples) for x in row if x is not None]
 
     def is_exempt(self) -> bool:
         """Return whether this server takes no role, because it leads, endorses or has failed."""

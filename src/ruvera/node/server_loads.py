@@ -1,0 +1,158 @@
+"""The CPU load of every server, by which this one assigns work and extends its timeouts.
+
+A busy server reports its own load to each live server in turn, and an idle one sends nothing. No
+server reports for another, so a false report can only attract or repel its sender's work. Since the
+reports' ages are evenly spread, the others react gradually and do not oscillate.
+See journal/decisions/load-shedding.md.
+"""
+
+from collections.abc import Iterable, Sequence
+from heapq import nlargest
+from itertools import islice
+from math import ceil
+from statistics import fmean
+from typing import Annotated
+
+from msgspec import Meta
+
+from ruvera.consensus.replica import Replica
+from ruvera.election.manifest import Manifest
+from ruvera.node.timing import PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.runtime import Runtime
+from ruvera.serialization import Record
+
+# Loads are shares of a core. All servers below IDLE_LOAD count as equal.
+IDLE_LOAD = 0.4
+BUSY_LOAD = 0.7
+# A saturated server's lag adds this much for each second, so that it differs from a full one.
+LOAD_PER_LAG_S = 2.0
+MAX_LAG_MS = 600
+# A server's share of new work is proportional to the square of its distance from this load.
+ZERO_WEIGHT_LOAD = 1.1
+MIN_SPARE_LOAD = 0.05
+MIN_REPORT_INTERVAL_S = 3 * PEER_TIMEOUT_S
+MAX_REPORTS_PER_TICK = 3
+
+
+class LoadReport(Record, frozen=True, tag="load_report"):
+    """The share of the time in which the sender's event loop was busy, and that loop's lag."""
+
+    cpu_percent: Annotated[int, Meta(ge=0, le=100)]
+    lag_ms: Annotated[int, Meta(ge=0, le=MAX_LAG_MS)]
+
+    @property
+    def load(self) -> float:
+        """The load, which exceeds 1 on a saturated server."""
+        return max(self.cpu_percent / 100 + LOAD_PER_LAG_S * self.lag_ms / 1000, IDLE_LOAD)
+
+
+_IDLE_REPORT = LoadReport(0, 0)
+
+
+class ServerLoads:
+    """The driver calls `record_sample` on every tick.
+
+    `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
+    one that a quarter of the servers and more than f reach.
+    """
+
+    def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
+        self.mean_load = IDLE_LOAD
+        self.lag_s = 0.0
+        self._runtime = runtime
+        self._replica = replica
+        self._server_count = server_count = manifest.server_count
+        self._lag_rank = max(manifest.fault_limit + 1, server_count // 4)
+        self._interval_s = max(
+            MIN_REPORT_INTERVAL_S, server_count / MAX_REPORTS_PER_TICK * TICK_INTERVAL_S
+        )
+        # Each report above IDLE_LOAD with its expiry.
+        self._reports: dict[int, tuple[LoadReport, float]] = {}
+        self._loads: dict[int, float] = {}
+        self._sent_count = 0.0
+        self._next_summary_s = 0.0
+        runtime.subscribe(LoadReport, self._handle_report)
+
+    @property
+    def has_reports(self) -> bool:
+        """Whether any server is above IDLE_LOAD."""
+        return bool(self._loads)
+
+    @property
+    def own_load(self) -> float:
+        """The load of this server."""
+        return self.get_load(self._runtime.server_index)
+
+    @property
+    def is_busy(self) -> bool:
+        """Whether optional work would delay voters, on this server or on the others."""
+        return max(self.own_load, self.mean_load) >= BUSY_LOAD
+
+    def get_load(self, server: int) -> float:
+        """Return the last load of `server`, or IDLE_LOAD if it has reported none recently."""
+        return self._loads.get(server, IDLE_LOAD)
+
+    def get_mean_load(self, servers: Iterable[int]) -> float:
+        """Return the mean load of `servers`, which must not be empty."""
+        return fmean(map(self.get_load, servers)) if self._loads else IDLE_LOAD
+
+    def sample_servers(self, servers: Sequence[int], count: int) -> list[int]:
+        """Return `count` distinct `servers` at random, with a preference for spare CPU time."""
+        if not self._loads or not count:
+            return self._runtime.rng.sample(servers, count)
+        draws = self._runtime.rng.choices(servers, self._list_weights(servers), k=4 * count)
+        sample = dict.fromkeys(draws)
+        if len(sample) < count:
+            sample |= dict.fromkeys(sorted(servers, key=self.get_load))
+        return list(islice(sample, count))
+
+    def select_server(self, servers: Sequence[int]) -> int:
+        """Return one of `servers` at random, with a preference for spare CPU time."""
+        if not self._loads:
+            return self._runtime.rng.choice(servers)
+        return self._runtime.rng.choices(servers, self._list_weights(servers))[0]
+
+    def record_sample(self, cpu_share: float, lag_s: float) -> None:
+        """Record this server's smoothed measurements, and send the reports that are due."""
+        runtime = self._runtime
+        lag_ms = min(max(round(1000 * lag_s), 0), MAX_LAG_MS)
+        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms)
+        self._handle_report(runtime.server_index, report)
+        if report.load > IDLE_LOAD:
+            self._send_reports(report)
+        if (now_s := runtime.get_monotonic_s()) >= self._next_summary_s:
+            self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
+            self._summarize_reports(now_s)
+
+    def _list_weights(self, servers: Sequence[int]) -> list[float]:
+        get_load = self._loads.get
+        return [
+            max(ZERO_WEIGHT_LOAD - get_load(server, IDLE_LOAD), MIN_SPARE_LOAD) ** 2
+            for server in servers
+        ]
+
+    def _send_reports(self, report: LoadReport) -> None:
+        own_index, first_offset = self._runtime.server_index, ceil(self._sent_count)
+        self._sent_count += self._server_count * TICK_INTERVAL_S / self._interval_s
+        offsets = range(first_offset, ceil(self._sent_count))
+        receivers = {(own_index + offset) % self._server_count for offset in offsets} - {own_index}
+        if receivers := receivers.intersection(self._replica.live_servers):
+            self._runtime.broadcast(sorted(receivers), report)
+
+    def _handle_report(self, sender: int, report: LoadReport) -> None:
+        if report.load > IDLE_LOAD:
+            # A saturated server's ticks are late, so its report outlives one interval.
+            self._reports[sender] = report, self._runtime.get_monotonic_s() + 2 * self._interval_s
+            self._loads[sender] = report.load
+        elif self._reports.pop(sender, None):
+            del self._loads[sender]
+
+    def _summarize_reports(self, now_s: float) -> None:
+        for server in [key for key, (_, end_s) in self._reports.items() if end_s <= now_s]:
+            del self._reports[server], self._loads[server]
+        own_index = self._runtime.server_index
+        self.mean_load = self.get_mean_load(self._replica.live_servers or [own_index])
+        lags_ms = nlargest(self._lag_rank, (item.lag_ms for item, _ in self._reports.values()))
+        own_report, _ = self._reports.get(own_index, (_IDLE_REPORT, 0.0))
+        common_lag_ms = lags_ms[-1] if len(lags_ms) == self._lag_rank else 0
+        self.lag_s = max(own_report.lag_ms, common_lag_ms) / 1000
