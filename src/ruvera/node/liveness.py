@@ -54,7 +54,7 @@ class LivenessMonitor:
         self._pong_times_s: dict[int, float] = {}
         self._lag_times_s: dict[int, float] = {}
         self._last_activity_s = runtime.get_monotonic_s()
-        self._backlog_end_s = -inf
+        self._backlog_end_s = self._next_ping_s = -inf
         self._was_listed = False
         # The live servers that do not answer this server's pings.
         self.unreachable_servers: frozenset[int] = frozenset()
@@ -83,7 +83,7 @@ class LivenessMonitor:
     def probe_server(self, server: int) -> None:
         """Test the link to `server`. Call it, however often, while a reply is overdue."""
         age_s = self.get_pong_age_s(server)
-        if server not in self._unanswered_counts and age_s >= PEER_TIMEOUT_S:
+        if server not in self._unanswered_counts and age_s >= self.loads.extend_timeout_s(PEER_TIMEOUT_S):
             self._unanswered_counts[server] = 0
             self._runtime.send(server, Ping())
 
@@ -116,7 +116,11 @@ class LivenessMonitor:
         self.detect_backlog()
         self._update_slow_servers()
         self._update_exempt_servers()
-        live_servers = self._replica.live_servers
+        now_s, live_servers = self._runtime.get_monotonic_s(), self._replica.live_servers
+        if now_s < self._next_ping_s:
+            return
+        # The timeout is a count of pings, so it grows with the lag too.
+        self._next_ping_s = now_s + self.loads.extend_timeout_s(0.0) / 2
         self._unanswered_counts = {
             server: count + 1
             for server, count in self._unanswered_counts.items()

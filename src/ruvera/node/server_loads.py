@@ -30,6 +30,8 @@ MAX_LAG_MS = 600
 # A server's share of new work is proportional to the square of its distance from this load.
 ZERO_WEIGHT_LOAD = 1.1
 MIN_SPARE_LOAD = 0.05
+# A request, its job, its fsync and its reply each wait, and the slowest of five servers answers last.
+LAGS_PER_EXCHANGE = 10
 MIN_REPORT_INTERVAL_S = 3 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
 
@@ -87,6 +89,10 @@ class ServerLoads:
     def is_busy(self) -> bool:
         """Whether optional work would delay voters, on this server or on the others."""
         return max(self.own_load, self.mean_load) >= BUSY_LOAD
+
+    def extend_timeout_s(self, timeout_s: float) -> float:
+        """Return `timeout_s` plus the queueing of an exchange, in which a retry only adds work."""
+        return timeout_s + LAGS_PER_EXCHANGE * self.lag_s
 
     def get_load(self, server: int) -> float:
         """Return the last load of `server`, or IDLE_LOAD if it has reported none recently."""

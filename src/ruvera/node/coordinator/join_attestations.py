@@ -82,7 +82,7 @@ class JoinAttestations:
         if not servers:
             servers = self._placement.select_nearest_servers(count, self._signatures)
         self._asked_servers.update(servers)
-        self._retry_s = now_s + self._timeout_s
+        self._retry_s = now_s + self._context.loads.extend_timeout_s(self._timeout_s)
         self._timeout_s = min(2 * self._timeout_s, PEER_TIMEOUT_S)
         runtime.broadcast(servers, self.request)
 

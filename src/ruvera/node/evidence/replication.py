@@ -171,7 +171,7 @@ class EvidenceReplication:
         failed_servers = [server for server in late_servers if server not in live_servers]
         age_s = self._context.runtime.get_monotonic_s() - self._last_send_s
         self._targets = [server for server in self._targets if server not in failed_servers]
-        if age_s >= self._retry_delay_s:
+        if age_s >= self._context.loads.extend_timeout_s(self._retry_delay_s):
             self._retry_delay_s = min(2 * self._retry_delay_s, MAX_RETRY_DELAY_S)
             self._add_spare_holders(max(1, self._holder_count - len(holders)), late_servers)
         elif failed_servers:

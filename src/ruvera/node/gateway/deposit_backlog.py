@@ -24,6 +24,8 @@ from ruvera.runtime import ConditionalTimer
 # Fallbacks a second on all gateways together. More casts than this fill clusters within 2 s.
 MIN_RATE = 8.0
 TRAFFIC_SHARE = 0.05
+# That share of the planned peak. In a surge, each of their entries is work for every server.
+MAX_RATE = 35.0
 BURST_S = 10 * PEER_TIMEOUT_S
 MIN_BURST_COUNT = 4
 # A device that was only excluded from a cluster has sent its deposit again by then.
@@ -112,4 +114,4 @@ class DepositBacklog:
     def _compute_rate(self) -> float:
         context, rate = self._context, max(MIN_RATE, TRAFFIC_SHARE * self._traffic.get_voter_rate())
         gateway_count = max(1, len(context.replica.live_servers))
-        return min(rate, compute_max_deposit_rate(context.manifest)) / gateway_count
+        return min(rate, MAX_RATE, compute_max_deposit_rate(context.manifest)) / gateway_count

@@ -23,10 +23,10 @@ MIN_VOTER_COUNT = 6
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 CPU_SHARE_WINDOW_S = 1.5
-# An open page moves to a server whose load is lower by over MIN_LOAD_DIFFERENCE. It casts about
+# An open page moves if this server's load is over MIN_LOAD_DIFFERENCE above the mean. It casts about
 # 15 s later, so a greater REFERRAL_GAIN would make the loads oscillate.
-MIN_LOAD_DIFFERENCE = 0.1
-REFERRAL_GAIN = 2.5
+MIN_LOAD_DIFFERENCE = 0.05
+REFERRAL_GAIN = 3.0
 MAX_REFERRAL_SHARE = 0.7
 
 
@@ -75,7 +75,9 @@ class LoadControl:
         if loads.own_load < BUSY_LOAD:
             return None
         server = self._placement.select_spare_server()
-        difference = min(loads.own_load, 1.0) - loads.get_load(server) - MIN_LOAD_DIFFERENCE
+        # If all are busy, any one is briefly idle at times, and a move only adds a handshake.
+        other_load = max(loads.get_load(server), loads.mean_load)
+        difference = min(loads.own_load, 1.0) - other_load - MIN_LOAD_DIFFERENCE
         share = min(REFERRAL_GAIN * difference, MAX_REFERRAL_SHARE)
         return server if self._context.runtime.rng.random() < share else None
 

@@ -111,8 +111,9 @@ class MemberRelay:
 
         Return the time until the next call, unless the ledger or the live servers change first.
         """
-        context, delay_s = self._context, ATTACH_INTERVAL_S
-        is_due = now_s - self._last_contact_s >= ATTACH_INTERVAL_S
+        context = self._context
+        delay_s = interval_s = context.loads.extend_timeout_s(ATTACH_INTERVAL_S)
+        is_due = now_s - self._last_contact_s >= interval_s
         if cluster := context.state.open_clusters.get(cluster_id):
             is_due |= cluster.coordinator != self.coordinator
             self.coordinator = cluster.coordinator
@@ -135,7 +136,7 @@ class MemberRelay:
             if self._last_request == self._poll and self._last_reply is not None:
                 self.forward_reply(self._last_reply)
             self._actions.append(ProbeServer(self.coordinator))
-        return min(delay_s, self._last_contact_s + ATTACH_INTERVAL_S - now_s)
+        return min(delay_s, self._last_contact_s + interval_s - now_s)
 
     def is_cut_off(self, now_s: float) -> bool:
         """Return whether the link to the coordinator is broken, and no other route has worked."""

@@ -18,6 +18,9 @@ MAX_MOVES_PER_REPLY = 16
 # queue it must also be ahead by a share of the wait, or voters would keep moving back and forth.
 MIN_LEAD_S = PEER_TIMEOUT_S / 2
 MIN_LEAD_SHARE = 0.15
+# Without spare CPU time, a move only restores the order, and its handshake reduces the goodput.
+SATURATED_MEAN_LOAD = 0.85
+MIN_SATURATED_LEAD_S = 10 * PEER_TIMEOUT_S
 
 
 class QueueWaitRequest(Record, frozen=True, tag="queue_wait_request"):
@@ -47,7 +50,7 @@ class QueueBalancer:
     def query_peer(self) -> None:
         """Query one peer if a move could pay off. Call it on every tick."""
         runtime, live_servers = self._context.runtime, self._context.replica.live_servers
-        if self._queue.get_wait_s(runtime.get_monotonic_s()) < MIN_LEAD_S:
+        if self._queue.get_wait_s(runtime.get_monotonic_s()) < self._get_min_lead_s():
             return
         if peers := [server for server in live_servers if server != runtime.server_index]:
             peer = runtime.rng.choice(peers)
@@ -67,13 +70,18 @@ class QueueBalancer:
         self._queried_peers.remove(sender)
         now_s, peer_wait_s = self._context.runtime.get_monotonic_s(), reply.wait_ms / 1000
         first_casts = islice(self._queue, 2 * reply.cast_count)
+        lead_s = self._get_min_lead_s()
         # The two gateways share the casts that precede the peer's first.
-        for cast in [cast for cast in first_casts if _may_move(cast, peer_wait_s, now_s)][::2]:
+        for cast in [x for x in first_casts if _may_move(x, peer_wait_s, lead_s, now_s)][::2]:
             cast.session.redirect(server_index=sender)
 
+    def _get_min_lead_s(self) -> float:
+        is_saturated = self._context.loads.mean_load >= SATURATED_MEAN_LOAD
+        return MIN_SATURATED_LEAD_S if is_saturated else MIN_LEAD_S
 
-def _may_move(cast: Cast, peer_wait_s: float, now_s: float) -> bool:
+
+def _may_move(cast: Cast, peer_wait_s: float, min_lead_s: float, now_s: float) -> bool:
     """Return whether the peer is far enough ahead, and `cast` has not just moved here."""
     wait_s = now_s - cast.started_s
-    lead_s = wait_s - peer_wait_s - MIN_LEAD_S
+    lead_s = wait_s - peer_wait_s - min_lead_s
     return min(lead_s, now_s - cast.arrived_s) > MIN_LEAD_SHARE * wait_s
