@@ -131,7 +131,9 @@ class LoadedReplay(Replay):
         is_accepted, start_s = asyncio.get_running_loop().create_future(), self.now_s
 
         def accept_connection() -> None:
-            result = self.admissions[index].admit_client(ClientKind.DEVICE, lambda: self.now_s - start_s)
+            result = self.admissions[index].admit_client(
+                ClientKind.DEVICE, lambda: self.now_s - start_s
+            )
             self.connection_counts["accepted" if result else "reset"] += 1
             Core.cost_s += HANDSHAKE_COST_S if result else RESET_COST_S
             if not is_accepted.done():

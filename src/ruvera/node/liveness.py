@@ -83,7 +83,9 @@ class LivenessMonitor:
     def probe_server(self, server: int) -> None:
         """Test the link to `server`. Call it, however often, while a reply is overdue."""
         age_s = self.get_pong_age_s(server)
-        if server not in self._unanswered_counts and age_s >= self.loads.extend_timeout_s(PEER_TIMEOUT_S):
+        if server not in self._unanswered_counts and age_s >= self.loads.extend_timeout_s(
+            PEER_TIMEOUT_S
+        ):
             self._unanswered_counts[server] = 0
             self._runtime.send(server, Ping())
 

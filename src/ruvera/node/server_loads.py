@@ -30,7 +30,7 @@ MAX_LAG_MS = 600
 # A server's share of new work is proportional to the square of its distance from this load.
 ZERO_WEIGHT_LOAD = 1.1
 MIN_SPARE_LOAD = 0.05
-# A request, its job, its fsync and its reply each wait, and the slowest of five servers answers last.
+# A request, its job, its fsync and its reply each wait, and the slowest of five servers counts.
 LAGS_PER_EXCHANGE = 10
 MIN_REPORT_INTERVAL_S = 3 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
@@ -99,8 +99,8 @@ class ServerLoads:
         return self._loads.get(server, IDLE_LOAD)
 
     def get_mean_load(self, servers: Iterable[int]) -> float:
-        """Return the mean load of `servers`, which must not be empty."""
-        return fmean(map(self.get_load, servers)) if self._loads else IDLE_LOAD
+        """Return the mean load of `servers`, which must not be empty. None counts as over 1."""
+        return fmean([min(self.get_load(x), 1.0) for x in servers]) if self._loads else IDLE_LOAD
 
     def sample_servers(self, servers: Sequence[int], count: int) -> list[int]:
         """Return `count` distinct `servers` at random, with a preference for spare CPU time."""

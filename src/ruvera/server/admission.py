@@ -97,7 +97,9 @@ class AdmissionControl:
         kind = classify_client(tcp_socket)
         # POSIX assigns the lowest free descriptor, so its number is a count of open ones.
         has_descriptor = tcp_socket.fileno() < PUBLIC_DESCRIPTOR_SHARE * self._descriptor_limit
-        if not has_descriptor or not self.admit_client(kind, lambda: get_accept_delay_s(tcp_socket)):
+        if not has_descriptor or not self.admit_client(
+            kind, lambda: get_accept_delay_s(tcp_socket)
+        ):
             self.refused_count += 1
             return AcceptDecision.REFUSE
         return AcceptDecision.START if kind is ClientKind.DEVICE else AcceptDecision.DEFER

@@ -83,7 +83,9 @@ class Upload:
     def _send_message(self, new_target_count: int) -> None:
         runtime = self._context.runtime
         self._targets += self._placement.select_holders(new_target_count, self._targets)
-        self._retry_s = runtime.get_monotonic_s() + self._context.loads.extend_timeout_s(self._timeout_s)
+        self._retry_s = runtime.get_monotonic_s() + self._context.loads.extend_timeout_s(
+            self._timeout_s
+        )
         runtime.broadcast(self._list_late_servers(), self._message)
 
     def _list_late_servers(self) -> list[int]:

@@ -23,8 +23,8 @@ MIN_VOTER_COUNT = 6
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 CPU_SHARE_WINDOW_S = 1.5
-# An open page moves if this server's load is over MIN_LOAD_DIFFERENCE above the mean. It casts about
-# 15 s later, so a greater REFERRAL_GAIN would make the loads oscillate.
+# An open page moves if this server's load is over MIN_LOAD_DIFFERENCE above the mean. It casts
+# about 15 s later, so a greater REFERRAL_GAIN would make the loads oscillate.
 MIN_LOAD_DIFFERENCE = 0.05
 REFERRAL_GAIN = 3.0
 MAX_REFERRAL_SHARE = 0.7

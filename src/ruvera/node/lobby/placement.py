@@ -200,7 +200,9 @@ class Placement:
         """
         self._refresh_workers()
         is_measured = self._context.loads.has_reports
-        list_candidates = self._list_holders_by_load if is_measured else self._list_holders_by_region
+        list_candidates = (
+            self._list_holders_by_load if is_measured else self._list_holders_by_region
+        )
         liveness = self._context.liveness
         avoided = liveness.unreachable_servers | liveness.exempt_servers
         servers = [*list_candidates(count, excluded), *self._context.replica.live_servers]

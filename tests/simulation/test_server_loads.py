@@ -1,0 +1,119 @@
+"""Servers report their CPU load, and the others move work, extend timeouts and defer copies."""
+
+from collections import Counter
+
+import pytest
+
+from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
+from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.liveness import Ping, Pong
+from ruvera.node.server_loads import IDLE_LOAD, LoadReport
+from ruvera.protocol import frames
+from ruvera.runtime import call_periodically
+from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.loads import set_loads
+from tests.simulation.harness.observers import record_messages
+
+pytestmark = pytest.mark.parametrize("server_count", [12])
+ALL_SERVERS = range(12)
+
+
+def get_node(election, server):
+    return election.world.hosts[server].program
+
+
+def list_referrals(election, server, page_count=200):
+    """Open pages on `server`, and return the servers to which it refers them."""
+    devices = [RawDevice(election, server, create_open(election, 0)) for _ in range(page_count)]
+    answers = [device.received[0] for device in devices]
+    return [frame.server_index for frame in answers if isinstance(frame, frames.RetryAfter)]
+
+
+def test_only_busy_servers_report_and_their_reports_expire(election):
+    reports = record_messages(election, LoadReport)
+    cpu_shares = set_loads(election, dict.fromkeys(ALL_SERVERS, 0.3) | {3: 0.9})
+    assert {sender for sender, _, _ in reports} == {3}
+    for node in election.world.list_programs():
+        assert node.context.loads.get_load(3) == pytest.approx(0.9, abs=0.05)
+    reports.clear()
+    election.world.run_for(3)
+    assert sorted(receiver for _, receiver, _ in reports) == [0, 1, 2, *range(4, 12)]
+    cpu_shares[3] = 0.0
+    election.world.run_for(9)
+    assert not any(node.context.loads.has_reports for node in election.world.list_programs())
+
+
+def test_holders_have_spare_cpu_time_and_span_three_regions(election):
+    busy_servers = {1, 2, 3, 5}
+    set_loads(election, dict.fromkeys(busy_servers, 0.95))
+    samples = [get_node(election, 0).placement.select_first_holders(4) for _ in range(300)]
+    assert all(len({0, *sample}) == 5 for sample in samples)
+    assert all(len({server % 4 for server in [0, *sample]}) >= 3 for sample in samples)
+    assert all(sample[0] % 4 for sample in samples)
+    counts = Counter(server in busy_servers for sample in samples for server in sample)
+    assert counts[True] < counts[False] / 10
+
+
+def test_busy_server_rarely_coordinates(election):
+    set_loads(election, {4: 0.95})
+    counts = Counter(get_node(election, 0).placement.select_coordinator([0]) for _ in range(300))
+    assert counts[4] < 20 and min(counts[0], counts[8]) > 100
+
+
+def test_busy_region_refers_new_pages_to_other_regions(election):
+    set_loads(election, dict.fromkeys([0, 4, 8], 0.95))
+    referrals = list_referrals(election, 0)
+    assert 100 < len(referrals) < 170
+    assert sum(server % 4 == 0 for server in referrals) < 3
+    assert not list_referrals(election, 1)
+
+
+def test_no_page_moves_if_nearly_all_servers_are_saturated(election):
+    set_loads(election, dict.fromkeys(range(11), 1.0), lag_s=0.05)
+    assert not list_referrals(election, 0)
+
+
+def test_f_servers_cannot_extend_the_timeouts_of_others(election):
+    for server in range(election.manifest.fault_limit):
+        runtime = get_node(election, server).context.runtime
+        call_periodically(runtime, 1, lambda sender=runtime: sender.send(9, LoadReport(100, 600)))
+    set_loads(election, {9: 0.0})
+    loads = get_node(election, 9).context.loads
+    assert loads.get_load(0) > 1 and loads.own_load == IDLE_LOAD
+    assert loads.extend_timeout_s(1.0) == 1.0 and not loads.is_busy
+
+
+@pytest.mark.parametrize(("lag_s", "is_repeated"), [(0.0, True), (0.1, False)])
+def test_lagging_attesters_get_no_second_request_within_a_second(election, lag_s, is_repeated):
+    set_loads(election, dict.fromkeys(ALL_SERVERS, 0.9), lag_s)
+    record_messages(election, JoinsAttested, should_drop=lambda _: True)
+    requests = record_messages(election, AttestJoins)
+    election.add_devices(20)
+    election.world.run_until(lambda: requests, 5)
+    election.world.run_for(0.9)
+    first_count = sum(message.nonce == requests[0][2].nonce for _, _, message in requests)
+    assert (first_count > election.manifest.fault_limit) == is_repeated
+
+
+@pytest.mark.parametrize(("lag_s", "is_suspected"), [(0.0, True), (0.2, False)])
+def test_lag_delays_pings_and_the_suspicion_of_a_link(election, lag_s, is_suspected):
+    set_loads(election, dict.fromkeys(ALL_SERVERS, 0.9), lag_s)
+    record_messages(election, Pong, should_drop=lambda _: True)
+    pings, liveness = record_messages(election, Ping), get_node(election, 9).context.liveness
+    liveness.probe_server(10)
+    election.world.run_for(2)
+    assert (10 in liveness.unreachable_servers) == is_suspected
+    assert (sum(item[:2] == (9, 10) for item in pings) > 4) == is_suspected
+    election.world.run_for(5)
+    assert 10 in liveness.unreachable_servers
+
+
+def test_confirmed_branch_asks_no_late_server_again(election):
+    election.world.message_filters.append(
+        lambda sender, _, message: sender < 7 or not isinstance(message, BarrierReply)
+    )
+    requests, results = record_messages(election, BarrierRequest), []
+    get_node(election, 0).context.replica.confirm_branch(results.append)
+    election.world.run_for(2.5)
+    assert results == [True]
+    assert sum(sender == 0 for sender, _, _ in requests) == len(ALL_SERVERS)
