@@ -40,18 +40,20 @@ def count_stored_bytes(election: simulation.SimulatedElection) -> int:
 @click.option("--rate", "rate_per_minute", default=20_000, show_default=True)
 @click.option("--seed", default=0, show_default=True)
 def measure_copies(server_count: int, ballot_count: int, rate_per_minute: int, seed: int) -> None:
-    totals = Counter()
+    totals, cpu_times_s = Counter(), Counter()
     handle_message, handle_tick = SimulatedRuntime.handle_message, ConditionalTimer._handle_tick
 
     def time_message(runtime, sender, tag, data):
         start_s = thread_time()
         handle_message(runtime, sender, tag, data)
-        totals["cpu_s"] += (thread_time() - start_s) * (tag in TAGS)
+        if tag in TAGS:
+            cpu_times_s[tag] += thread_time() - start_s
 
     def time_tick(timer):
         start_s = thread_time()
         handle_tick(timer)
-        totals["cpu_s"] += (thread_time() - start_s) * ("evidence" in timer._callback.__module__)
+        if "evidence" in timer._callback.__module__:
+            cpu_times_s["timer"] += thread_time() - start_s
 
     def count_message(sender, receiver, message):
         if sender != receiver and message.__struct_config__.tag in TAGS:
@@ -66,7 +68,7 @@ def measure_copies(server_count: int, ballot_count: int, rate_per_minute: int, s
     ):
         election.wait_until_open(120)
         election.world.run_for(2)
-        totals.clear()
+        cpu_times_s.clear()
         initial_bytes, max_age_s = count_stored_bytes(election), 0.0
         election.world.message_filters.append(count_message)
         duration_s = 60 * ballot_count / rate_per_minute
@@ -77,11 +79,14 @@ def measure_copies(server_count: int, ballot_count: int, rate_per_minute: int, s
                 if hasattr(node, "erasure_coding"):  # Not in earlier commits.
                     max_age_s = max(max_age_s, node.erasure_coding.get_backlog_age_s())
         count = election.get_state().ballot_count
+        segment_count = len(election.get_state().segments.ledger_indexes)
+        click.echo(f"{segment_count} segments, each one write on each server")
+        click.echo(", ".join(f"{key} {1e3 * value:.0f} ms" for key, value in cpu_times_s.items()))
         click.echo(
             f"{count} ballots; for each: {totals['messages'] / count:.2f} messages, "
             f"{totals['sent_bytes'] / count / 1000:.1f} KB sent, "
             f"{(count_stored_bytes(election) - initial_bytes) / count / 1000:.1f} KB stored with "
-            f"the holders' copies, {totals['cpu_s'] / count * 1000:.3f} ms of CPU; "
+            f"the holders' copies, {cpu_times_s.total() / count * 1000:.3f} ms of CPU; "
             f"longest wait for a fragment {max_age_s:.1f} s"
         )
 

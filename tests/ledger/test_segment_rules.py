@@ -16,6 +16,7 @@ from tests.support.elections import create_test_election
 
 ELECTION = create_test_election(server_count=5, voter_count=20)
 ENTRY = SegmentEncoded(b"", 2, 2, (4,), bytes(32))
+REPLACEMENT = SegmentEncoded(b"", 1, 1, (), bytes(32), is_replacement=True)
 
 
 def attest_entry(entry, signers=(0, 1)):
@@ -38,6 +39,12 @@ def attest_entry(entry, signers=(0, 1)):
         (attest_entry(replace(ENTRY, recovery_digest=b"other")), Rejection.WRONG_PREFIX),
         (attest_entry(replace(ENTRY, first_ordinal=1)), Rejection.DUPLICATE),
         (attest_entry(replace(ENTRY, subtotal_count=3)), Rejection.DUPLICATE),
+        (attest_entry(REPLACEMENT), None),
+        (attest_entry(replace(REPLACEMENT, first_ordinal=0)), None),
+        (attest_entry(replace(REPLACEMENT, is_replacement=False)), Rejection.DUPLICATE),
+        (attest_entry(replace(REPLACEMENT, first_ordinal=2)), Rejection.DUPLICATE),
+        (attest_entry(replace(REPLACEMENT, subtotal_count=2)), Rejection.DUPLICATE),
+        (attest_entry(replace(ENTRY, first_ordinal=0, is_replacement=True)), Rejection.DUPLICATE),
     ],
 )
 def test_verdict_after_four_subtotals_of_which_two_are_coded(entry, rejection):
@@ -45,6 +52,15 @@ def test_verdict_after_four_subtotals_of_which_two_are_coded(entry, rejection):
     state.subtotal_indexes.extend(range(4))
     state.segments.add_segment(range(2), 4)
     assert judge_entry(state, entry).rejection == rejection
+
+
+def find_expected_run(ledger_indexes, ordinal):
+    start = stop = ordinal
+    while (index := ledger_indexes[ordinal]) is not None and ledger_indexes[stop:][:1] == [index]:
+        stop += 1
+    while index is not None and start and ledger_indexes[start - 1] == index:
+        start -= 1
+    return range(start, stop)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -55,7 +71,11 @@ def test_table_agrees_with_a_list_of_all_ordinals(seed):
         ordinals = range(first, first + rng.randint(1, 6))
         is_free = expected[first : ordinals.stop] == [None] * len(ordinals)
         assert table.is_within_gap(ordinals, 50) == is_free
-        if is_free:
+        expected_run = find_expected_run(expected, first)
+        assert table.find_run(first) == expected_run
+        is_replacement = set(ordinals) < set(expected_run)
+        assert table.is_within_run(ordinals) == is_replacement
+        if is_free or is_replacement:
             copy(table).add_segment(ordinals, 0)
             table.add_segment(ordinals, ledger_index)
             expected[first : ordinals.stop] = [ledger_index] * len(ordinals)

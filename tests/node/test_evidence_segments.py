@@ -66,8 +66,8 @@ def wait_for_fragments(election, timeout_s=MAX_CODING_DELAY_S):
     return list_entries(election, SegmentEncoded)
 
 
-def delete_full_copies(election):
-    for entry in election.ledger.subtotals:
+def delete_full_copies(election, entries=None):
+    for entry in entries or election.ledger.subtotals:
         key = entry.subtotal.cluster_id
         for host in election.world.hosts:
             host.disk.write([DeleteRange(Table.EVIDENCE, key, key + b"\xff")])
@@ -158,6 +158,70 @@ def test_replacing_every_disk_in_turn_restores_the_fragments():
             wait_for_fragments(election, 0)
         delete_full_copies(election)
         verify_all_evidence(election, 0)
+
+
+@pytest.mark.parametrize("is_encoded", [False, True])
+def test_loss_of_all_copies_loses_evidence_only_before_the_encoding(election, is_encoded):
+    commit_subtotals(election)
+    [entry] = election.ledger.subtotals
+    election.world.run_for(MAX_CODING_DELAY_S if is_encoded else 1)
+    assert bool(list_entries(election, SegmentEncoded)) == is_encoded
+    hosts = [host for host in election.world.hosts if has_valid_copy(host, entry)]
+    assert len(hosts) <= election.manifest.server_count - election.manifest.quorum
+    for host in hosts:
+        election.crash_server(host.index)
+        host.wipe_disk()
+    for host in hosts:
+        host.start()
+    election.world.run_for(2 * RESCAN_DELAY_S)
+    assert (fetch_evidence(election, 0, entry) is not None) == is_encoded
+    for node in election.list_honest_nodes():
+        assert all(map(node.build_receipt, entry.subtotal.voter_indexes))
+        assert (node.erasure_coding.get_backlog_age_s() > RESCAN_DELAY_S) != is_encoded
+    assert all(bool(host.program.evidence_repair.missing_clusters) != is_encoded for host in hosts)
+
+
+def test_neighbors_of_lost_evidence_get_new_segments_that_survive_a_wiped_disk(election):
+    commit_subtotals(election, 6)
+    [segment], hosts = wait_for_fragments(election), election.world.hosts
+    election.world.run_for(CACHE_TIMEOUT_S + RESCAN_DELAY_S)
+    entries = list(election.ledger.subtotals)
+    delete_full_copies(election, [lost_entry := entries.pop(1)])
+    key = build_fragment_write(segment.root, None).key
+    for host in hosts:
+        host.disk.write([DeleteRange(Table.EVIDENCE, key, key)])
+    for host in hosts[:2]:
+        election.crash_server(host.index)
+        host.wipe_disk()
+        host.start()
+        election.world.run_for(2 * RESCAN_DELAY_S)
+        assert host.program.erasure_coding.is_restored
+    replacements = list_entries(election, SegmentEncoded)[1:]
+    assert sorted(map(list, (item.ordinals for item in replacements))) == [
+        [0],
+        list(segment.ordinals[2:]),
+    ]
+    assert all(read_stored_fragment(election, h, item) for h in hosts for item in replacements)
+    delete_full_copies(election)
+    assert all(fetch_evidence(election, 0, entry) for entry in entries)
+    assert fetch_evidence(election, 0, lost_entry) is None
+
+
+@pytest.mark.parametrize("is_neighbor_lost", [False, True])
+def test_replacement_is_attested_only_next_to_lost_evidence(election, is_neighbor_lost):
+    requests = record_messages(election, CheckSegment)
+    commit_subtotals(election, 3)
+    [segment], hosts = wait_for_fragments(election), election.world.hosts
+    evidence = requests[0][2].evidence[:-1]
+    root = ErasureCode(election.manifest).encode_segment(evidence, 0).root
+    entry = SegmentEncoded(b"", 0, segment.subtotal_count - 1, (), root, is_replacement=True)
+    delete_full_copies(election)
+    for host in hosts if is_neighbor_lost else ():
+        host.disk.write([DELETE_ALL_EVIDENCE])
+    attestations = record_messages(election, SegmentChecked)
+    hosts[0].runtime.send(1, CheckSegment(entry, evidence))
+    election.world.run_for(5)
+    assert len(attestations) == is_neighbor_lost
 
 
 def test_corrupt_stored_fragment_is_replaced_after_a_request(election):

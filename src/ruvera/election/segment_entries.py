@@ -16,6 +16,9 @@ class SegmentEncoded(Record, frozen=True, tag="segment_encoded"):
 
     The first accepted subtotal has ordinal 0, and a recovery may reassign ordinals. Each server
     but the `absent_servers` stores a fragment. Each attester has computed `root` itself.
+
+    A segment with lost evidence cannot be encoded again. With `is_replacement`, this one takes over
+    a part of it, and no attester could fetch the subtotals that border on that part.
     """
 
     recovery_digest: bytes
@@ -24,6 +27,7 @@ class SegmentEncoded(Record, frozen=True, tag="segment_encoded"):
     absent_servers: tuple[Index, ...]
     root: Bytes32
     attestations: tuple[ServerSignature, ...] = ()
+    is_replacement: bool = False
 
     @property
     def ordinals(self) -> range:

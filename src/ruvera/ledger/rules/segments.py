@@ -7,11 +7,15 @@ from ruvera.ledger.state import ElectionState
 
 
 def judge_segment_encoded(state: ElectionState, entry: SegmentEncoded) -> Verdict:
-    """Accept a segment of subtotals that are in no other one, if a quorum stores its fragments."""
+    """Accept a segment of a gap, or a replacement within a run, if a quorum stores its fragments."""
     manifest = state.manifest
     if entry.recovery_digest != state.recovery_digest:
         return Verdict(Rejection.WRONG_PREFIX)
-    if not state.segments.is_within_gap(entry.ordinals, len(state.subtotal_indexes)):
+    if not (
+        state.segments.is_within_run(entry.ordinals)
+        if entry.is_replacement
+        else state.segments.is_within_gap(entry.ordinals, len(state.subtotal_indexes))
+    ):
         return Verdict(Rejection.DUPLICATE)
     verify_indexes(entry.absent_servers, manifest.server_count)
     if manifest.server_count - len(entry.absent_servers) < manifest.quorum:

@@ -19,13 +19,19 @@ class ErasureCoding:
     ) -> None:
         self._context = context
         self._schedule = SegmentSchedule(context)
-        self._checker = SegmentChecker(context)
+        self._checker = SegmentChecker(context, fetcher)
         self._encoder = SegmentEncoder(context, fetcher, self._checker)
         self._timer = ConditionalTimer(
             context.runtime, 4 * TICK_INTERVAL_S, self._handle_tick, self._has_work
         )
         self._store = FragmentStore(
-            context, fetcher, repair, self._checker, self._schedule, self._timer.start
+            context,
+            fetcher,
+            repair,
+            self._checker,
+            self._encoder,
+            self._schedule,
+            self._timer.start,
         )
 
     @property

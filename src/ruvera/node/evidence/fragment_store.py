@@ -1,7 +1,8 @@
 """Keeps this server's fragment of every segment, and sends it on request.
 
 The server asks a new segment's attesters for its fragment. If none sends it, and after a wiped disk
-or a corrupt row, the server fetches the segment's evidence and encodes it again.
+or a corrupt row, the server fetches the segment's evidence and encodes it again. If some
+of that is lost, it proposes replacements for the rest.
 """
 
 import logging
@@ -16,6 +17,7 @@ from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.gathering import Gathering
 from ruvera.node.evidence.repair import MAX_CONCURRENT_FETCH_COUNT, RESCAN_DELAY_S, EvidenceRepair
 from ruvera.node.evidence.segment_checker import SegmentChecker
+from ruvera.node.evidence.segment_encoder import SegmentEncoder
 from ruvera.node.evidence.segment_messages import FragmentRequest, FragmentResponse
 from ruvera.node.evidence.segment_schedule import SegmentSchedule
 from ruvera.node.evidence.segments import read_segment_entry, read_subtotal_entries
@@ -39,6 +41,7 @@ class FragmentStore:
         fetcher: EvidenceFetcher,
         repair: EvidenceRepair,
         checker: SegmentChecker,
+        encoder: SegmentEncoder,
         schedule: SegmentSchedule,
         start_timer: Callable[[], None],
     ) -> None:
@@ -47,6 +50,7 @@ class FragmentStore:
         self._fetcher = fetcher
         self._repair = repair
         self._checker = checker
+        self._encoder = encoder
         self._schedule = schedule
         self._start_timer = start_timer
         self._code = ErasureCode(context.manifest)
@@ -151,6 +155,7 @@ class FragmentStore:
         if gathering.failed_searches:
             if all(map(self._repair.is_exhaustive, gathering.failed_searches)):
                 self._missing_old_roots.discard(segment.root)
+                self._encoder.replace_segment(segment, gathering)
             retry = partial(self._encoding_queue.append, segment)
             self._context.runtime.call_later(RESCAN_DELAY_S, retry)
         else:

@@ -1,8 +1,9 @@
 """Fetches the evidence of all subtotals of a segment."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
+from itertools import groupby
 
 from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.election.entries import SubtotalCommitted
@@ -39,6 +40,15 @@ class Gathering:
             else:
                 self._queued_entries.append((offset, entry))
         context.runtime.call_later(0, self._start_searches)
+
+    def iterate_runs(self) -> Iterator[tuple[int, tuple[Evidence, ...]]]:
+        """Yield the offset and the evidence of each maximal run of subtotals that were found."""
+        offset = 0
+        for is_missing, group in groupby(self.evidence, lambda item: item is None):
+            items = list(group)
+            if not is_missing:
+                yield offset, tuple(filter(None, items))
+            offset += len(items)
 
     def _start_searches(self) -> None:
         limit, due_s = self._limit, self._runtime.get_monotonic_s() + MAX_FETCH_DURATION_S

@@ -1,13 +1,15 @@
 """An attester's side of erasure coding: it recomputes a root, and hands out the fragments."""
 
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Sequence
 
 from ruvera.election.segment_entries import SegmentEncoded, compute_segment_digest
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules.segments import judge_segment_encoded
 from ruvera.node.context import NodeContext
+from ruvera.node.evidence.fetcher import EvidenceFetcher
+from ruvera.node.evidence.gathering import Gathering
 from ruvera.node.evidence.segment_messages import CheckSegment, SegmentChecked
 from ruvera.node.evidence.segments import read_subtotal_entries
 from ruvera.node.timing import DEVICE_TIMEOUT_S
@@ -20,13 +22,18 @@ logger = logging.getLogger(__name__)
 CACHE_TIMEOUT_S = 3 * DEVICE_TIMEOUT_S
 MAX_CACHED_BYTES = 64 * 2**20
 MAX_DEFERRED_REQUEST_COUNT = 8
+# Of one encoder at a time.
+MAX_PROPOSAL_COUNT = 4
 
 
 class SegmentChecker:
     """Attests a root only for the committed evidence, and for about its own list of servers."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
         self._context = context
+        self._fetcher = fetcher
+        # The replacements for which a search is running, by sender.
+        self._search_counts = Counter[int]()
         self._code = ErasureCode(context.manifest)
         self._encodings: dict[bytes, Encoding] = {}
         self._deferred: deque[tuple[int, CheckSegment]] = deque(maxlen=MAX_DEFERRED_REQUEST_COUNT)
@@ -61,7 +68,10 @@ class SegmentChecker:
     def _count_cached_bytes(self) -> int:
         return sum(item.fragments.byte_count for item in self._encodings.values())
 
-    def _handle_request(self, sender: int, request: CheckSegment) -> None:
+    def _handle_request(
+        self, sender: int, request: CheckSegment, lost_ordinals: Sequence[int] = ()
+    ) -> None:
+        """Answer `request`. This server has just failed to fetch the subtotals `lost_ordinals`."""
         context, entry = self._context, request.entry
         if not context.replica.is_live:
             return
@@ -77,6 +87,11 @@ class SegmentChecker:
             or len(live_servers & absent_servers) > context.manifest.fault_limit
         ):
             return
+        run = context.state.segments.find_run(entry.first_ordinal)
+        borders = [item for item in (entry.first_ordinal - 1, entry.ordinals.stop) if item in run]
+        if not set(borders).issubset(lost_ordinals):
+            self._search_borders(sender, request, borders)
+            return
         subtotals = read_subtotal_entries(context, entry.ordinals)
         if len(request.evidence) != len(subtotals) or not all(
             has_committed_digests(subtotal, item.draft, item.completion)
@@ -87,14 +102,31 @@ class SegmentChecker:
             raise VerificationError(f"its segment does not have the root {entry.root.hex()}")
         context.runtime.send(sender, SegmentChecked(entry.root, self.attest_segment(entry)))
 
+    def _search_borders(self, sender: int, request: CheckSegment, ordinals: list[int]) -> None:
+        """Continue with the replacement in `request` only if all of `ordinals` are lost."""
+
+        def handle_results(gathering: Gathering) -> None:
+            self._search_counts[sender] -= 1
+            if not any(gathering.evidence):
+                self._resume_request(sender, request, ordinals)
+
+        if self._search_counts[sender] < MAX_PROPOSAL_COUNT:
+            self._search_counts[sender] += 1
+            entries = read_subtotal_entries(self._context, ordinals)
+            Gathering(self._context, self._fetcher, entries, handle_results)
+
     def _handle_commit(self) -> None:
         if self._deferred:
             self._context.runtime.call_later(0, self._retry_deferred_requests)
 
     def _retry_deferred_requests(self) -> None:
         for _ in range(len(self._deferred)):
-            sender, request = self._deferred.popleft()
-            try:
-                self._handle_request(sender, request)
-            except VerificationError as error:
-                logger.warning("dropped a segment from server %d: %s", sender, error)
+            self._resume_request(*self._deferred.popleft())
+
+    def _resume_request(
+        self, sender: int, request: CheckSegment, lost_ordinals: Sequence[int] = ()
+    ) -> None:
+        try:
+            self._handle_request(sender, request, lost_ordinals)
+        except VerificationError as error:
+            logger.warning("dropped a segment from server %d: %s", sender, error)

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import accumulate, dropwhile, takewhile
+from itertools import accumulate, islice
 
 from msgspec.structs import replace
 
@@ -15,16 +15,16 @@ from ruvera.ledger.rules.segments import judge_segment_encoded
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.gathering import Gathering
-from ruvera.node.evidence.segment_checker import SegmentChecker
+from ruvera.node.evidence.segment_checker import MAX_PROPOSAL_COUNT, SegmentChecker
 from ruvera.node.evidence.segment_messages import CheckSegment, SegmentChecked
 from ruvera.node.evidence.segment_schedule import MAX_ATTEMPT_TIMEOUT_S
 from ruvera.node.evidence.segments import read_subtotal_entries
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.node.timing import PEER_TIMEOUT_S
+from ruvera.protocol.evidence import Evidence
 from ruvera.protocol.fragments import ErasureCode
 from ruvera.protocol.sizes import compute_max_evidence_bytes
 
-MAX_CONCURRENT_BATCH_COUNT = 4
 # Near a bare quorum the threshold is small, and the fragments are many times their segment.
 MAX_ENCODED_BYTES = 32 * 2**20
 
@@ -59,7 +59,7 @@ class SegmentEncoder:
     def encode_batch(self, ordinals: range) -> None:
         """Encode as many of the leading `ordinals` as fit into a segment."""
         context, gathering_ordinals = self._context, self._gathering_ordinals
-        is_busy = len(gathering_ordinals) + len(self._proposals) >= MAX_CONCURRENT_BATCH_COUNT
+        is_busy = len(gathering_ordinals) + len(self._proposals) >= MAX_PROPOSAL_COUNT
         if is_busy or ordinals.start in gathering_ordinals:
             return
         threshold = self._code.compute_threshold(len(self._list_absent_servers()))
@@ -71,7 +71,14 @@ class SegmentEncoder:
         )
         count = max(1, sum(size <= min(max_bytes, MAX_EVIDENCE_BYTES) for size in sizes))
         gathering_ordinals.add(ordinals.start)
-        Gathering(context, self._fetcher, entries[:count], partial(self._propose, ordinals.start))
+        callback = partial(self._propose_first_run, ordinals.start)
+        Gathering(context, self._fetcher, entries[:count], callback)
+
+    def replace_segment(self, segment: SegmentEncoded, gathering: Gathering) -> None:
+        """Encode the runs of evidence between the subtotals of `segment` that are lost."""
+        for offset, evidence in gathering.iterate_runs():
+            if len(self._proposals) < MAX_PROPOSAL_COUNT:
+                self._propose(segment.first_ordinal + offset, evidence, is_replacement=True)
 
     def retry_proposals(self) -> None:
         """Drop the proposals that can no longer commit, and advance the others."""
@@ -87,18 +94,18 @@ class SegmentEncoder:
         servers = set(range(self._context.manifest.server_count))
         return tuple(sorted(servers.difference(self._context.replica.live_servers)))
 
-    def _propose(self, first_ordinal: int, gathering: Gathering) -> None:
+    def _propose_first_run(self, first_ordinal: int, gathering: Gathering) -> None:
         """Take the first run of evidence that was found, so that lost evidence blocks no other."""
-        context, absent_servers = self._context, self._list_absent_servers()
         self._gathering_ordinals.remove(first_ordinal)
-        remaining = list(dropwhile(lambda item: item is None, gathering.evidence))
-        evidence = tuple(filter(None, takewhile(lambda item: item is not None, remaining)))
-        if not evidence:
-            return
-        first_ordinal += len(gathering.evidence) - len(remaining)
-        entry = SegmentEncoded(
-            context.state.recovery_digest, first_ordinal, len(evidence), absent_servers, bytes(32)
-        )
+        for offset, evidence in islice(gathering.iterate_runs(), 1):
+            self._propose(first_ordinal + offset, evidence, is_replacement=False)
+
+    def _propose(
+        self, first_ordinal: int, evidence: tuple[Evidence, ...], *, is_replacement: bool
+    ) -> None:
+        context, absent_servers = self._context, self._list_absent_servers()
+        fields = (context.state.recovery_digest, first_ordinal, len(evidence), absent_servers)
+        entry = SegmentEncoded(*fields, bytes(32), is_replacement=is_replacement)
         if not judge_segment_encoded(context.state, entry).is_accepted:
             return
         entry = replace(entry, root=self._checker.encode_segment(evidence, len(absent_servers)))
