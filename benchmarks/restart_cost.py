@@ -37,6 +37,12 @@ from ruvera.election.roll import Roll
 from ruvera.election.segment_entries import SegmentEncoded, compute_segment_digest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.evidence.holders import HolderDirectory
+from ruvera.node.evidence.scan_cursor import (
+    SEGMENT_CURSOR_KEY,
+    SUBTOTAL_CURSOR_KEY,
+    WRITE_INTERVALS,
+    ScanCursor,
+)
 from ruvera.node.evidence.segment_schedule import compute_block_size
 from ruvera.protocol.evidence import Evidence
 from ruvera.protocol.evidence_table import build_evidence_writes
@@ -69,7 +75,7 @@ def append_segment(ledger: LedgerBuilder, cluster_ids: list[bytes]) -> Put:
 
 
 async def write_data_directory(ledger: LedgerBuilder, directory: Path, cluster_count: int) -> None:
-    """Store `cluster_count` clusters as the server SERVER_INDEX would."""
+    """Store `cluster_count` clusters as server SERVER_INDEX would, with the oldest cursors."""
     manifest, holders = ledger.manifest, HolderDirectory(ledger.manifest)
     initialize_data_directory(directory, manifest)
     machine = ElectionMachine(manifest, ledger.election.identities[SERVER_INDEX].signing_key.seed)
@@ -86,6 +92,13 @@ async def write_data_directory(ledger: LedgerBuilder, directory: Path, cluster_c
             log.commit(ledger.create_checkpoint())
             log.save_checkpoint()
             await wait_for_callback(partial(storage.write, writes))
+        state = ledger.state
+        counts = {
+            SUBTOTAL_CURSOR_KEY: len(state.subtotal_indexes),
+            SEGMENT_CURSOR_KEY: len(state.segments.ledger_indexes),
+        }
+        for key, count in counts.items():
+            ScanCursor(storage, key).record_count(state, count - WRITE_INTERVALS[key])
         await wait_for_callback(store.call_when_durable)
 
 

@@ -7,7 +7,7 @@ from ruvera.ledger.state import ElectionState
 
 
 def judge_segment_encoded(state: ElectionState, entry: SegmentEncoded) -> Verdict:
-    """Accept a segment of a gap, or a replacement within a run, if a quorum stores its fragments."""
+    """Accept a segment of a gap, or a replacement in a run, if a quorum stores its fragments."""
     manifest = state.manifest
     if entry.recovery_digest != state.recovery_digest:
         return Verdict(Rejection.WRONG_PREFIX)

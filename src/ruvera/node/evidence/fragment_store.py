@@ -16,6 +16,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.gathering import Gathering
 from ruvera.node.evidence.repair import MAX_CONCURRENT_FETCH_COUNT, RESCAN_DELAY_S, EvidenceRepair
+from ruvera.node.evidence.scan_cursor import SEGMENT_CURSOR_KEY, ScanCursor
 from ruvera.node.evidence.segment_checker import SegmentChecker
 from ruvera.node.evidence.segment_encoder import SegmentEncoder
 from ruvera.node.evidence.segment_messages import FragmentRequest, FragmentResponse
@@ -58,6 +59,9 @@ class FragmentStore:
         # Positions in the ledger's list of segments. The old ones precede the first tick.
         self._next_position: int | None = None
         self._unscanned = range(0)
+        # The scan runs backward. Readiness does not wait for the positions below this one.
+        self._first_required_position = 0
+        self._cursor = ScanCursor(context.storage, SEGMENT_CURSOR_KEY)
         self._missing_old_roots: set[bytes] = set()
         # The arrival time of each missing fragment's first subtotal, by root.
         self._missing: dict[bytes, float] = {}
@@ -71,7 +75,7 @@ class FragmentStore:
     def has_work(self) -> bool:
         """Whether `handle_tick` must still be called."""
         is_current = self._next_position == len(self._context.state.segments.ledger_indexes)
-        return bool(self._missing) or not (is_current and self.is_restored)
+        return bool(self._missing or self._unscanned) or not (is_current and self.is_restored)
 
     def list_arrival_times_s(self) -> list[float]:
         """Return when this server first saw the subtotals of each fragment that it lacks."""
@@ -81,7 +85,9 @@ class FragmentStore:
         """Look for missing fragments, and fetch them. Call it only while the ledger is live."""
         context, indexes = self._context, self._context.state.segments.ledger_indexes
         if self._next_position is None:
-            self._next_position, self._unscanned = len(indexes), range(len(indexes))
+            self._next_position, self._unscanned = len(indexes), range(len(indexes))[::-1]
+            self._first_required_position = self._cursor.read_count(context.state, len(indexes))
+        self._advance_cursor()
         while self._next_position < len(indexes) and self._request_count < MAX_REQUEST_COUNT:
             segment = read_segment_entry(context, indexes[self._next_position])
             self._next_position += 1
@@ -89,7 +95,12 @@ class FragmentStore:
                 self._request_fragment(segment)
         self._scan_old_segments()
         self._start_next_encoding()
-        self.is_restored = not self._unscanned and not self._missing_old_roots
+        is_scanned = len(self._unscanned) <= self._first_required_position
+        self.is_restored = is_scanned and not self._missing_old_roots
+
+    def _advance_cursor(self) -> None:
+        if self._next_position and not self._unscanned and not self._missing:
+            self._cursor.record_count(self._context.state, self._next_position)
 
     def _scan_old_segments(self) -> None:
         context = self._context
@@ -172,6 +183,7 @@ class FragmentStore:
         def record_fragment() -> None:
             del self._missing[segment.root]
             self._missing_old_roots.discard(segment.root)
+            self._advance_cursor()
 
         self._context.storage.write([build_fragment_write(segment.root, fragment)], record_fragment)
 

@@ -10,6 +10,7 @@ from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import MAX_FETCH_DURATION_S, EvidenceFetcher, Search
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceMissing
+from ruvera.node.evidence.scan_cursor import SUBTOTAL_CURSOR_KEY, ScanCursor
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.timing import ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol.evidence import decode_evidence, has_committed_digests
@@ -39,6 +40,8 @@ class EvidenceRepair:
     `is_restored` becomes true once a scan has fetched each of this server's copies that a live
     server has. `missing_clusters` are those that no server sent in their last search. That is no
     proof of a loss: later scans try them again, and mirrors supply them.
+
+    The first scan starts at the stored cursor, and every later one at the first subtotal.
     """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
@@ -54,6 +57,10 @@ class EvidenceRepair:
         # Down ever since this server started, so it may have been their substitute.
         self._absent_servers: set[int] | None = None
         self._unscanned = range(0)
+        self._cursor = ScanCursor(context.storage, SUBTOTAL_CURSOR_KEY)
+        self._is_first_scan = True
+        # The subtotals at the last tick, whose EvidenceMissing messages have been delivered.
+        self._previous_count = 0
         # The second scan covers clusters that were still open when this server lost its disk.
         self._scan_times_s = [0.0, RESCAN_DELAY_S]
         self._fetching_clusters: set[bytes] = set()
@@ -91,6 +98,7 @@ class EvidenceRepair:
         if context.replica.is_live:
             self._update_lost_servers(now_s)
             self._start_due_scan(now_s)
+            self._advance_cursor()
         else:
             self._start_outage_scan()
         if self._unscanned:
@@ -115,7 +123,22 @@ class EvidenceRepair:
         if not self._unscanned and self._scan_times_s and self._scan_times_s[0] <= now_s:
             self._scan_times_s.pop(0)
             self._is_scan_successful = True
-            self._unscanned = range(len(self._context.state.subtotal_indexes))
+            state, first_ordinal = self._context.state, 0
+            if self._is_first_scan and not self.missing_clusters:
+                first_ordinal = self._cursor.read_count(state, len(state.subtotal_indexes))
+            self._is_first_scan = False
+            self._unscanned = range(first_ordinal, len(state.subtotal_indexes))
+
+    def _advance_cursor(self) -> None:
+        state = self._context.state
+        if not (
+            self._scan_times_s
+            or self._unscanned
+            or self._fetching_clusters
+            or self.missing_clusters
+        ):
+            self._cursor.record_count(state, self._previous_count)
+        self._previous_count = len(state.subtotal_indexes)
 
     def _start_outage_scan(self) -> None:
         """Scan at intervals during an outage, which may last until a recovery.
