@@ -39,7 +39,12 @@ class Confirming(RoundStage):
         self._is_draft_verified = False
         self._quorum = compute_confirmation_quorum(deals.cluster.size)
         self._replication = cluster_round.replication = EvidenceReplication(
-            context, cluster_round.placement, cluster_round.cluster_id, encode(self._draft), holders
+            context,
+            cluster_round.placement,
+            cluster_round.cluster_id,
+            encode(self._draft),
+            holders,
+            cluster_round.list_gateways(),
         )
         self._replication.send_draft()
         # The proposals leave first, so that verification overlaps the members' round trip.

@@ -111,6 +111,10 @@ class Round:
         self._send_requests(self._routes)
         stage.advance()
 
+    def list_gateways(self) -> set[int]:
+        """Return the servers that serve a member, or have claimed to."""
+        return {gateway for routes in self._routes.values() for gateway in routes}
+
     def attach_member(self, gateway: int, message: AttachMember) -> None:
         """Add a route to a member, and repeat the request that it has not answered."""
         voter = message.voter_index

@@ -1,6 +1,6 @@
 """The coordinator's side of evidence storage: enough durable copies and enough attestations."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Container, Sequence
 from functools import cached_property
 
 from ruvera.crypto.signing import verify_signature
@@ -37,11 +37,14 @@ class EvidenceReplication:
         cluster_id: bytes,
         draft: bytes,
         holders: Sequence[int],
+        gateways: Container[int] = (),
     ) -> None:
+        """Holders among the members' `gateways` attest first, having verified their own joins."""
         self._context = context
         self._placement = placement
         self._cluster_id = cluster_id
         self._draft = draft
+        self._gateways = gateways
         self._draft_digest = compute_draft_digest(draft)
         self._completion: bytes | None = None
         self._completion_digest = self._prefix_digest = b""
@@ -67,6 +70,10 @@ class EvidenceReplication:
     def verified_draft(self) -> VerifiedDraft:
         """The draft, verified on first use."""
         return verify_cluster_draft(self._context, self._cluster_id, self._draft)
+
+    @cached_property
+    def _permit_digest(self) -> bytes:
+        return compute_permit_digest(self._cluster_id, decode_draft(self._draft).positions)
 
     @property
     def is_draft_replicated(self) -> bool:
@@ -122,8 +129,8 @@ class EvidenceReplication:
             return
         self._draft_holders.add(sender)
         if message.permit is not None and not self.permits:
-            digest = compute_permit_digest(self._cluster_id, decode_draft(self._draft).positions)
-            verify_server_signature(self._context.manifest, sender, digest, message.permit)
+            manifest = self._context.manifest
+            verify_server_signature(manifest, sender, self._permit_digest, message.permit)
             self._permits[sender] = ServerSignature(sender, message.permit)
         subtotal, completion_digest = self._subtotal, self._completion_digest
         if subtotal is None or message.completion_digest != completion_digest:
@@ -259,7 +266,8 @@ class EvidenceReplication:
         self, servers: list[int], draft: bytes | None, completion: bytes | None
     ) -> None:
         self._last_send_s = self._context.runtime.get_monotonic_s()
-        self._attesters.update(self._targets[: self._attester_count])
+        others = sorted(self._targets[1:], key=lambda server: server not in self._gateways)
+        self._attesters.update([self._own_index, *others][: self._attester_count])
         for server in servers:
             should_attest = server in self._attesters and server != self._own_index
             message = StoreEvidence(
