@@ -25,6 +25,7 @@ from tests.support.clusters import (
     ScriptedCluster,
     create_open_ledger,
     create_welcome,
+    sign_reserve,
     start_voters,
 )
 from tests.support.deposit_ballots import DepositGateways, create_test_deposit
@@ -473,7 +474,8 @@ def test_deal_that_is_not_stored_is_never_sent_and_the_deposit_is_a_fallback(gat
         sent_frames.append(frame)
         if isinstance(frame, frames.Hello) and frame.deposit_kind is None:
             headers = [frame.join.header, *(voter.join.header for voter in clustermates)]
-            return build_roster(gateways.ledger.election.electorate, bytes(32), headers)
+            election = gateways.ledger.election
+            return build_roster(election.electorate, bytes(32), headers, sign_reserve(election))
         return answer_frame(frame)
 
     gateways.answer_frame = answer_hello_with_roster

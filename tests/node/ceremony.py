@@ -12,6 +12,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.services import Lifecycle
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.mirror_service import MirrorService
+from ruvera.node.reserve_prover import ReserveProver
 from tests.simulation.harness.world import START_WALL_TIME_S, World
 from tests.support.closing import MemoryKeyDirectoryStore
 from tests.support.elections import create_test_election
@@ -44,6 +45,7 @@ class CeremonyServer:
             machine,
             LivenessMonitor(runtime, manifest, self.replica),
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
+            ReserveProver(runtime, manifest, machine, identity.signing_key),
         )
         self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation

@@ -15,16 +15,19 @@ from tests.support.clusters import (
     create_open_ledger,
     create_unchecked_roster,
     create_welcome,
+    sign_reserve,
 )
 from tests.support.deposit_ballots import create_test_deposit, open_test_share, record_test_deposits
-
-EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
 
 
 def create_ledger():
     return create_open_ledger(
         7, 30, option_count=3, fault_limit=1, trustee_count=5, trustee_threshold=4
     )
+
+
+EXCLUSIVE = frames.DepositRequest(True)
+FALLBACK = frames.DepositRequest(False, sign_reserve(create_ledger().election))
 
 
 def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.Deposited:
@@ -37,6 +40,16 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     ledger = recorder.ledger
     recorder.add_valid("exclusive request", EXCLUSIVE)
     recorder.add_valid("fallback request", FALLBACK)
+    recorder.add_valid("fallback request without a reserve", frames.DepositRequest(False))
+    recorder.add_invalid("roster without a reserve", replace(cluster.roster, reserve_proof=b""))
+    for name, reserve_proof in {
+        "one signer": sign_reserve(ledger.election, [0]),
+        "a repeated signer": sign_reserve(ledger.election, [0, 0]),
+        "a wrong signature": FALLBACK.reserve_proof[:-64] + bytes(64),
+    }.items():
+        for frame in (FALLBACK, cluster.roster):
+            description = f"{type(frame).__name__} whose reserve proof has {name}"
+            recorder.add_invalid(description, replace(frame, reserve_proof=reserve_proof))
     recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
     recorder.add_valid("roster after a fallback", FALLBACK, cluster.roster)
     recorder.add_valid("upgraded fallback", FALLBACK, EXCLUSIVE)

@@ -14,19 +14,27 @@ from ruvera.serialization import encode
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
+    assert_frame_refused,
     create_open_ledger,
     create_unchecked_roster,
     create_welcome,
+    sign_reserve,
     start_voters,
 )
 from tests.support.deposit_ballots import create_test_deposit, record_test_deposits
 
-EXCLUSIVE, FALLBACK = frames.DepositRequest(True), frames.DepositRequest(False)
+
+def create_ledger():
+    return create_open_ledger(7, SMALL_ROLL_SIZE + 1, fault_limit=1, trustee_count=4)
+
+
+EXCLUSIVE = frames.DepositRequest(True)
+FALLBACK = frames.DepositRequest(False, sign_reserve(create_ledger().election))
 
 
 @pytest.fixture
 def ledger():
-    return create_open_ledger(7, SMALL_ROLL_SIZE + 1, fault_limit=1, trustee_count=4)
+    return create_ledger()
 
 
 @pytest.fixture
@@ -61,7 +69,8 @@ def get_deposit_kind(voter):
 @pytest.mark.parametrize(("roll_size", "is_exclusive"), [(21, True), (22, False)])
 def test_member_of_a_small_roll_ignores_a_request_for_a_fallback(roll_size, is_exclusive):
     (voter,) = start_voters(create_open_ledger(7, roll_size, fault_limit=1, trustee_count=4), [0])
-    assert voter.deliver_frame(FALLBACK).public.is_exclusive == is_exclusive
+    request = frames.DepositRequest(False, sign_reserve(voter.ledger.election))
+    assert voter.deliver_frame(request).public.is_exclusive == is_exclusive
 
 
 def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, voter):
@@ -110,14 +119,30 @@ def test_fallback_of_an_earlier_join_is_not_upgraded(cluster, voter):
     assert voter.deliver_frame(EXCLUSIVE) == deposit
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a device deals without a proof of the reserve"
-)
-def test_roster_without_a_reserve_does_not_force_a_fallback_in_a_small_roll():
-    ledger = create_open_ledger(7, SMALL_ROLL_SIZE, fault_limit=1, trustee_count=4)
+@pytest.mark.parametrize("roll_size", [SMALL_ROLL_SIZE, 60])
+def test_roster_without_a_reserve_does_not_force_a_fallback(roll_size):
+    ledger = create_open_ledger(7, roll_size, fault_limit=1, trustee_count=4)
     voters = start_voters(ledger, range(10))
-    voters[0].deliver_frame(create_unchecked_roster(voters))
+    roster = replace(create_unchecked_roster(voters), reserve_proof=b"")
+    assert_frame_refused(voters[0], roster, "reserve is not proven")
     assert voters[0].deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_request_for_a_fallback_without_a_proof_yields_an_exclusive_deposit(voter):
+    assert voter.deliver_frame(frames.DepositRequest(False)).public.is_exclusive
+
+
+@pytest.mark.parametrize("signers", [[0], [0, 0]])
+def test_reserve_proof_needs_more_than_f_distinct_servers(ledger, cluster, voter, signers):
+    proof = sign_reserve(ledger.election, signers)
+    for frame in (FALLBACK, cluster.roster):
+        assert_frame_refused(voter, replace(frame, reserve_proof=proof), "reserve is not proven")
+    assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_seated_device_needs_no_proof_for_its_fallback(cluster, voter):
+    cluster.collect_deals()
+    assert not voter.deliver_frame(frames.DepositRequest(False)).public.is_exclusive
 
 
 def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):

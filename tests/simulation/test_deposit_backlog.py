@@ -47,7 +47,8 @@ def send_fallbacks(election, voter_indexes):
     }
     election.world.run_for(2.2)
     for voter, device in devices.items():
-        assert frames.DepositRequest(False) in device.received
+        requests = [item for item in device.received if isinstance(item, frames.DepositRequest)]
+        assert [item.is_exclusive for item in requests] == [False]
         device.send_frame(
             create_test_deposit(election.configuration, key, voter, is_exclusive=False)
         )

@@ -2,23 +2,20 @@
 
 import pytest
 
+from ruvera.errors import VerificationError
 from ruvera.node.gateway.cast_deposit import CastDeposit
+from ruvera.node.reserve_prover import ReserveStatement
+from ruvera.protocol.reserve_proof import verify_reserve_proof
 from tests.simulation.harness import election as election_module
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.observers import record_messages
 from tests.simulation.harness.standing_election import StandingElection
+from tests.support.clusters import sign_reserve
 
 VOTER_COUNT = 12
 
 
-class UncountedDepositsError(Exception):
-    """The election has closed without the ballots."""
-
-
-LARGE_ROLL_BUG = pytest.mark.xfail(
-    strict=True, raises=UncountedDepositsError, reason="K294: a device cannot verify the reserve"
-)
-
-
-@pytest.mark.parametrize("roll_size", [21, pytest.param(40, marks=LARGE_ROLL_BUG)])
+@pytest.mark.parametrize("roll_size", [21, 40])
 def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypatch, roll_size):
     create_configuration = election_module._create_configuration.__wrapped__
     monkeypatch.setattr(election_module, "_create_configuration", create_configuration)
@@ -41,5 +38,44 @@ def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypat
         assert all(device.deposit_s for device in election.devices)
         election.schedule_close()
         election.wait_until(lambda: election.get_state().closed_index, 120, "close")
-        if election.get_state().ballot_count != VOTER_COUNT:
-            raise UncountedDepositsError
+        assert election.get_state().ballot_count == VOTER_COUNT
+
+
+def list_proofs(election):
+    return [node.context.reserve.proof for node in election.list_honest_nodes()]
+
+
+def test_no_server_signs_before_ten_deposits_are_exclusive(standing_election):
+    election = standing_election
+    statements = record_messages(election, ReserveStatement)
+    election.wait_for_devices(election.add_leaving_devices(9))
+    assert not statements and not any(list_proofs(election))
+    election.wait_for_devices(election.add_leaving_devices(1))
+    for proof in list_proofs(election):
+        verify_reserve_proof(election.manifest, proof)
+    statements.clear()
+    election.world.run_for(10)
+    assert not statements
+
+
+def test_restarted_servers_prove_the_reserve_despite_lost_statements(election):
+    resume_s = election.world.now_s + 20
+    record_messages(election, ReserveStatement, lambda _: election.world.now_s < resume_s)
+    for host in election.world.hosts:
+        election.crash_server(host.index)
+        host.start()
+    election.world.run_for(19)
+    assert not any(list_proofs(election))
+    election.world.run_for(3)
+    assert all(list_proofs(election))
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=70), timeout_s=5)
+
+
+def test_server_without_a_proof_adopts_only_a_valid_one(standing_election):
+    election = standing_election
+    reserve = election.world.hosts[0].program.context.reserve
+    with pytest.raises(VerificationError):
+        reserve.adopt_proof(sign_reserve(election.configuration, [1]))
+    assert not reserve.proof
+    reserve.adopt_proof(proof := sign_reserve(election.configuration))
+    assert reserve.proof == proof

@@ -19,7 +19,8 @@ def test_one_server_gets_at_most_one_decline_from_a_device(election):
     headers, host = [ticket.join.header for ticket in tickets], election.world.hosts[0]
     join_ids = tuple(ticket.join_id for ticket in tickets)
     for _ in range(5):
-        roster = build_roster(host.program.context.electorate, election.rng.randbytes(32), headers)
+        context, nonce = host.program.context, election.rng.randbytes(32)
+        roster = build_roster(context.electorate, nonce, headers, context.reserve.proof)
         cluster_id = derive_cluster(election.manifest, roster.nonce, headers).cluster_id
         host.runtime.broadcast(range(5), ForwardRequest(cluster_id, join_ids, encode(roster), True))
     election.world.run_for(1)

@@ -11,6 +11,7 @@ from multiprocessing import Pool
 from random import Random
 
 from tests.standing_model.fork_phase import run_fork_phase
+from tests.standing_model.gateway_phase import run_gateway_phase
 from tests.standing_model.ledger import InvariantError
 from tests.standing_model.voting_phase import VotingPhase
 
@@ -66,16 +67,24 @@ TRUSTEE_MUTANTS = {
     "no_certificate": "a trustee releases without t confirmations",
     "simple_majority": "3 of 5 trustees, of whom one is malicious or restored",
 }
+GATEWAY_MUTANTS = {
+    "deal_without_reserve_proof": "a device deals without a proof of the reserve",
+    "fallback_without_reserve_proof": "a device makes a fallback without that proof",
+    "reserve_proof_of_f_servers": "f signatures prove the reserve",
+    "early_reserve_statement": "a server signs for nine exclusive deposits",
+}
 
 
 def run_seed(seed: int, mutant: str) -> tuple[str | None, Counter]:
     """Return the name of the invariant that `seed` violates, or None, and the coverage."""
     rng, coverage = Random(seed), Counter()
     try:
-        if mutant not in TRUSTEE_MUTANTS:
+        if not mutant or mutant in LEDGER_MUTANTS:
             VotingPhase(rng, mutant, coverage).run_phase()
-        for _ in range(0 if mutant in LEDGER_MUTANTS else 20):
+        for _ in range(20 if not mutant or mutant in TRUSTEE_MUTANTS else 0):
             run_fork_phase(rng, mutant, coverage)
+        if not mutant or mutant in GATEWAY_MUTANTS:
+            run_gateway_phase(rng, mutant, coverage)
     except InvariantError as error:
         return error.args[0], coverage
     return None, coverage
@@ -90,7 +99,7 @@ def find_failure(mutant: str, seed_count: int) -> str | None:
 
 def print_report(seed_count: int) -> bool:
     """Return whether the design passes `seed_count` seeds and every mutant fails."""
-    mutants = LEDGER_MUTANTS | TRUSTEE_MUTANTS
+    mutants = LEDGER_MUTANTS | TRUSTEE_MUTANTS | GATEWAY_MUTANTS
     with Pool(4) as pool:
         results = pool.starmap(run_seed, [(seed, "") for seed in range(seed_count)])
         outcomes = pool.starmap(find_failure, [(mutant, seed_count) for mutant in mutants], 1)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.standing_model.run import find_failure
+from tests.standing_model.run import GATEWAY_MUTANTS, find_failure
 
 
 def test_design_satisfies_the_invariants():
@@ -11,7 +11,13 @@ def test_design_satisfies_the_invariants():
 
 @pytest.mark.parametrize(
     "mutant",
-    ["no_restoration", "restore_unproven_set", "recovery_ignores_trustees", "no_certificate"],
+    [
+        "no_restoration",
+        "restore_unproven_set",
+        "recovery_ignores_trustees",
+        "no_certificate",
+        *GATEWAY_MUTANTS,
+    ],
 )
 def test_mutant_violates_an_invariant(mutant):
     assert find_failure(mutant, 300) is not None

@@ -21,10 +21,11 @@ from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.digests import compute_permit_digest
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
+from ruvera.protocol.reserve_proof import compute_reserve_digest
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 from tests.support.amendments import sign_next_amendment
-from tests.support.elections import ELECTION_ID, create_test_election
+from tests.support.elections import ELECTION_ID, TestElection, create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.questions import generate_answers
 from tests.support.records import commit_subtotal
@@ -43,12 +44,21 @@ def create_receipt(ledger: LedgerBuilder, voter_index: int) -> Receipt:
     return Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, entry)
 
 
+def sign_reserve(election: TestElection, signers: Iterable[int] | None = None) -> bytes:
+    """Return the reserve proof of `signers`, by default the first f + 1 servers."""
+    digest = compute_reserve_digest(election.manifest.digest)
+    return pack_signatures(
+        ServerSignature(index, election.identities[index].signing_key.sign(digest))
+        for index in (range(election.manifest.fault_limit + 1) if signers is None else signers)
+    )
+
+
 def replace_members(
     ledger: LedgerBuilder, roster: frames.Roster, members: Sequence[frames.RosterMember]
 ) -> frames.Roster:
     """Return `roster` with `members` and the genuine multiproof of their voter indexes."""
     proof = ledger.election.roll.prove_members([member.header.voter_index for member in members])
-    return frames.Roster(roster.nonce, tuple(members), proof)
+    return frames.Roster(roster.nonce, tuple(members), proof, (), roster.reserve_proof)
 
 
 class LocalVoter:
@@ -128,7 +138,8 @@ def create_unchecked_roster(voters: Sequence[LocalVoter]) -> frames.Roster:
     """Return the roster of `voters`, even if an honest coordinator would refuse it."""
     ledger = voters[0].ledger
     electorate = Electorate(ledger.election.roll, ledger.state.amendments)
-    return build_roster(electorate, bytes(32), [voter.join.header for voter in voters])
+    headers = [voter.join.header for voter in voters]
+    return build_roster(electorate, bytes(32), headers, sign_reserve(ledger.election))
 
 
 def assert_frame_refused(voter: LocalVoter, frame: frames.ServerFrame, reason: str) -> None:
@@ -190,7 +201,9 @@ class ScriptedCluster:
         self.cluster_id = self.deals.cluster.cluster_id
         electorate = Electorate(self.ledger.election.roll, self.ledger.state.amendments)
         self.electorate = electorate
-        self.roster = build_roster(electorate, nonce, self.deals.headers)
+        self.roster = build_roster(
+            electorate, nonce, self.deals.headers, sign_reserve(self.ledger.election)
+        )
 
     def broadcast_frame(self, frame, receivers: Iterable[int] | None = None) -> dict:
         """Return the replies to `frame` by position."""

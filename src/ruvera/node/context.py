@@ -14,6 +14,7 @@ from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import ElectionState
 from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.liveness import LivenessMonitor
+from ruvera.node.reserve_prover import ReserveProver
 from ruvera.node.server_loads import ServerLoads
 from ruvera.protocol.frames import Join
 from ruvera.runtime import Runtime, Storage
@@ -32,6 +33,7 @@ class NodeContext:
     machine: ElectionMachine
     liveness: LivenessMonitor
     connectivity: ConnectivityMonitor
+    reserve: ReserveProver
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
     verified_joins: dict[Join, Point] = field(default_factory=dict)
 

@@ -26,6 +26,7 @@ from ruvera.node.lobby.lobby import Lobby
 from ruvera.node.lobby.omission_watch import OmissionWatch
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.mirror_service import MirrorService
+from ruvera.node.reserve_prover import ReserveProver
 from ruvera.node.routing import RoutingRuntime
 from ruvera.runtime import Runtime, Storage
 
@@ -47,8 +48,18 @@ class TallyNode:
         liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
+        reserve = ReserveProver(runtime, manifest, machine, identity.signing_key)
         context = NodeContext(
-            runtime, storage, manifest, roll, identity, replica, machine, liveness, connectivity
+            runtime,
+            storage,
+            manifest,
+            roll,
+            identity,
+            replica,
+            machine,
+            liveness,
+            connectivity,
+            reserve,
         )
         self.context = context
         self.lifecycle = Lifecycle(context, closing_store)
@@ -75,6 +86,7 @@ class TallyNode:
         """Replay the ledger, rejoin, and start the timers of every service."""
         self.context.replica.start()
         self.context.liveness.start()
+        self.context.reserve.start()
         self.evidence_repair.start()
         self.erasure_coding.start()
         self.deposits.start()

@@ -27,9 +27,11 @@ from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
+from ruvera.protocol.reserve_proof import verify_reserve_proof
 
 # Ten exclusive deposits precede any roster, and a roster needs twelve other members. With such a
-# roll, a fallback gains nothing, and a gateway's request for one could only leave a set short.
+# roll, a fallback gains nothing, and a gateway's request for one could only leave a set short:
+# the proof of the reserve does not cover the deposits that its accomplices void.
 SMALL_ROLL_SIZE = 2 * MIN_SET_SIZE + 1
 
 
@@ -77,14 +79,20 @@ class Depositor:
             return DepositKind.EXCLUSIVE
         return None if self._state.deposit is None else DepositKind.FALLBACK
 
-    def store_deposit(
-        self, election_key: Point, attempt: Attempt, is_exclusive_requested: bool
-    ) -> None:
+    def is_exclusive_due(self, attempt: Attempt, request: frames.DepositRequest) -> bool:
+        """Return whether a first deposit of `attempt` is exclusive, or raise VerificationError."""
+        if attempt.seat is not None or attempt.join.header.exposure_count:
+            return False
+        is_small_roll = self._manifest.roll_size <= SMALL_ROLL_SIZE
+        is_proven = bool(request.reserve_proof)
+        if request.is_exclusive or self._state.is_exclusive or is_small_roll or not is_proven:
+            return True
+        verify_reserve_proof(self._manifest, request.reserve_proof)
+        return False
+
+    def store_deposit(self, election_key: Point, attempt: Attempt, is_exclusive: bool) -> None:
         """Make the cast's deposit from the undealt `attempt`, under a new polynomial."""
         manifest, state, join = self._manifest, self._state, attempt.join
-        is_exclusive = (
-            is_exclusive_requested or state.is_exclusive or manifest.roll_size <= SMALL_ROLL_SIZE
-        ) and not join.header.exposure_count
         remainder = decode_scalars(
             self._cipher.decrypt(attempt.encrypted_secrets)[EXCHANGE_KEY_SIZE:],
             get_ballot_key(manifest, election_key).opening_size,

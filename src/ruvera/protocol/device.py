@@ -310,7 +310,7 @@ class Device:
         if not self.can_build_hello:
             raise VerificationError("the server sent a cluster's frame before the device's join")
         if isinstance(frame, frames.DepositRequest):
-            step = self._send_deposit(frame.is_exclusive)
+            step = self._send_deposit(frame)
         elif isinstance(frame, frames.Deposited):
             step = self._handle_deposit_entry(frame.entry)
         elif not self._depositor.may_deal:
@@ -466,18 +466,19 @@ class Device:
             self._manifest, election_key, voter_index, self._rng, self._ballot_class
         )
 
-    def _send_deposit(self, is_exclusive_requested: bool) -> Step:
+    def _send_deposit(self, request: frames.DepositRequest) -> Step:
         state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
         if state.deposit is None:
+            is_exclusive = self._depositor.is_exclusive_due(attempt, request)
             # The deal has erased the remainder of its join, which may also have an earlier choice.
             if attempt.seat is not None:
                 if (slots := self._decrypt_choice()) is None:
                     return Step()
                 attempt = self._create_attempt(election_key, slots)
-            self._depositor.store_deposit(election_key, attempt, is_exclusive_requested)
+            self._depositor.store_deposit(election_key, attempt, is_exclusive)
             self._deposited_at_s = self.wall_clock()
             self._claims.clear()  # An earlier refusal says nothing about this deposit.
-        elif is_exclusive_requested and self._depositor.upgrade_fallback(attempt):
+        elif request.is_exclusive and self._depositor.upgrade_fallback(attempt):
             self._deposited_at_s = self.wall_clock()
         return Step(encode(state), (encode(state.deposit),))
 

@@ -120,12 +120,16 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
 
 
 class Roster(Record, frozen=True, tag="roster"):
-    """The members of a cluster in position order. A multiproof or a grant proves each key."""
+    """The members of a cluster in position order. A multiproof or a grant proves each key.
+
+    A device deals only with a valid `reserve_proof`.
+    """
 
     nonce: Bytes32
     members: Annotated[tuple[RosterMember, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
     roll_proof: bytes
     grants: Grants = ()
+    reserve_proof: bytes = b""
 
 
 class Proposal(Record, frozen=True, tag="proposal"):
@@ -177,9 +181,13 @@ class Counted(Record, frozen=True, tag="counted"):
 
 
 class DepositRequest(Record, frozen=True, tag="deposit_request"):
-    """A request for a Deposit. A device that is exposed or seated answers with a fallback."""
+    """A request for a Deposit. A device that is exposed or seated answers with a fallback.
+
+    Any other makes a fallback only with a valid `reserve_proof`.
+    """
 
     is_exclusive: bool
+    reserve_proof: bytes = b""
 
 
 class Deposited(Record, frozen=True, tag="deposited"):

@@ -71,10 +71,12 @@ def map_positions(headers: Sequence[JoinHeader]) -> dict[int, int]:
     return {header.voter_index: position for position, header in enumerate(headers, 1)}
 
 
-def build_roster(electorate: Electorate, nonce: bytes, headers: Sequence[JoinHeader]) -> Roster:
+def build_roster(
+    electorate: Electorate, nonce: bytes, headers: Sequence[JoinHeader], reserve_proof: bytes
+) -> Roster:
     """Return the roster frame for `headers`."""
     members = tuple(RosterMember(header, find_join_key(electorate, header)) for header in headers)
-    return Roster(nonce, members, *electorate.prove_keys(_map_voter_keys(members)))
+    return Roster(nonce, members, *electorate.prove_keys(_map_voter_keys(members)), reserve_proof)
 
 
 def find_join_key(electorate: Electorate, header: JoinHeader) -> bytes:

@@ -9,10 +9,12 @@
 
 import { equalBytes } from "../bytes.ts";
 import type { ProvenDeposit } from "../election/deposit-proof.ts";
+import type { Manifest } from "../election/manifest.ts";
 import { computeDepositDigest } from "./deposit.ts";
 import type { Attempt, DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
-import type { Deposit, ServerFrame } from "./frames.ts";
+import type { Deposit, DepositRequest, ServerFrame } from "./frames.ts";
+import { verifyReserveProof } from "./reserve-proof.ts";
 
 /**
  * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
@@ -35,7 +37,21 @@ export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | n
 }
 
 /** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
-export const SMALL_ROLL_SIZE = 21;
+const SMALL_ROLL_SIZE = 21;
+
+/** Returns whether a first deposit of `attempt` is exclusive, or throws VerificationError. */
+export async function isExclusiveDue(
+  manifest: Manifest,
+  state: DeviceState,
+  attempt: Attempt,
+  { isExclusive, reserveProof }: DepositRequest,
+): Promise<boolean> {
+  if (attempt.seat || attempt.join.header.exposureCount > 0) return false;
+  const isSmallRoll = manifest.rollSize <= SMALL_ROLL_SIZE;
+  if (isExclusive || state.is_exclusive || isSmallRoll || reserveProof.length === 0) return true;
+  await verifyReserveProof(manifest, reserveProof);
+  return false;
+}
 
 /** Returns whether `deposit` is a fallback of `attempt`, which could still deal. */
 export function canUpgrade(state: DeviceState, attempt: Attempt, deposit: Deposit): boolean {

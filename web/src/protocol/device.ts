@@ -29,8 +29,8 @@ import {
   type DepositProof,
   getDepositKind,
   isDepositDenial,
+  isExclusiveDue,
   isOwnDeposit,
-  SMALL_ROLL_SIZE,
 } from "./depositor.ts";
 import {
   type Attempt,
@@ -49,6 +49,7 @@ import {
   type ClusterRequest,
   decodeServerFrame,
   DEFAULT_NEXT_FRAME_MS,
+  type DepositRequest,
   type DeviceFrame,
   type Excluded,
   type Period,
@@ -360,7 +361,7 @@ export class Device {
     }
     let step: Step;
     if (frame.tag === "deposit_request") {
-      step = await this.#sendDeposit(this.election, attempt, frame.isExclusive);
+      step = await this.#sendDeposit(this.election, attempt, frame);
     } else if (frame.tag === "deposited") {
       step = await this.#handleDepositEntry(attempt, frame.entry);
     } else if (!canDeal(this.#state)) {
@@ -520,16 +521,14 @@ export class Device {
   async #sendDeposit(
     election: ElectionContext,
     attempt: Attempt,
-    isExclusiveRequested: boolean,
+    request: DepositRequest,
   ): Promise<Step> {
     const state = this.#state;
     if (!state.deposit) {
       // The deal has erased the remainder of its join, which may also have an earlier choice.
       const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
       if (!undealt) return {};
-      const isExclusive =
-        (isExclusiveRequested || state.is_exclusive || this.manifest.rollSize <= SMALL_ROLL_SIZE) &&
-        undealt.join.header.exposureCount === 0;
+      const isExclusive = await isExclusiveDue(this.manifest, state, attempt, request);
       const secrets = await decryptSecrets(this.credential, undealt.encryptedSecrets);
       const prepared = this.#preparedDeposit ?? new PreparedDeposit(election);
       this.#preparedDeposit = null;
@@ -539,7 +538,7 @@ export class Device {
       state.is_exclusive ||= isExclusive;
       this.#depositedAtMs = Date.now();
       this.#claims.clear(); // An earlier refusal says nothing about this deposit.
-    } else if (isExclusiveRequested && canUpgrade(state, attempt, state.deposit)) {
+    } else if (request.isExclusive && canUpgrade(state, attempt, state.deposit)) {
       state.deposit = await upgradeDeposit(
         this.manifest.digest,
         state.deposit,

@@ -58,6 +58,7 @@ const Roster = defineRecord({
   members: defineMemberArray(defineRecord({ header: JoinHeader, voterKey: Bytes32 })),
   rollProof: Bytes,
   grants: defineMemberArray(Amended),
+  reserveProof: Bytes,
 });
 export type Roster = z.output<typeof Roster>;
 
@@ -126,6 +127,13 @@ const Refused = defineRecord({
 });
 export type Refused = z.output<typeof Refused>;
 
+const DepositRequest = defineRecord({
+  tag: z.literal("deposit_request"),
+  isExclusive: z.boolean(),
+  reserveProof: Bytes,
+});
+export type DepositRequest = z.output<typeof DepositRequest>;
+
 export const ServerFrame = z.union([
   defineRecord({
     tag: z.literal("waiting"),
@@ -145,7 +153,7 @@ export const ServerFrame = z.union([
   Refused,
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
   defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
-  defineRecord({ tag: z.literal("deposit_request"), isExclusive: z.boolean() }),
+  DepositRequest,
   defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry }),
 ]);
 export type ServerFrame = z.output<typeof ServerFrame>;

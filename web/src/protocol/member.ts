@@ -29,6 +29,7 @@ import type {
 } from "./frames.ts";
 import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
+import { verifyReserveProof } from "./reserve-proof.ts";
 import {
   type Cluster,
   getClusterSize,
@@ -57,7 +58,10 @@ export async function createSeat(
       equalBytes(computeJoinId(manifest.digest, header), joinId),
     );
   if (position === 0) throw new VerificationError("the roster does not contain this device's join");
-  await verifyMembers(manifest, roster);
+  await Promise.all([
+    verifyMembers(manifest, roster),
+    verifyReserveProof(manifest, roster.reserveProof),
+  ]);
   const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
   const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);
   const exchange = new ShareExchange(election, { cluster, position, pairKeys });

@@ -100,6 +100,7 @@ class Coordinator:
             return
         for ticket in () if sender == context.runtime.server_index else message.tickets:
             verify_ticket(context, ticket)
+        context.reserve.adopt_proof(message.reserve_proof)
         joins = [ticket.join for ticket in message.tickets]
         deals = DealCollector(context.manifest, message.nonce, joins)
         start_round = partial(self._start_round, sender, message, deals)

@@ -59,8 +59,11 @@ class Polling(RoundStage):
     ) -> None:
         super().__init__(cluster_round)
         if roster is not None:
-            electorate = cluster_round.context.electorate
-            frame = encode(build_roster(electorate, roster.start.nonce, roster.deals.headers))
+            context, start = cluster_round.context, roster.start
+            proof = context.reserve.proof or start.reserve_proof
+            frame = encode(
+                build_roster(context.electorate, start.nonce, roster.deals.headers, proof)
+            )
             cluster_round.roster = frame
             cluster_round.rosters.add_roster(cluster_round.cluster_id, frame)
         self._recovered_roster = roster

@@ -107,7 +107,8 @@ class CastDriver:
                 request_adoption(context, action.cluster_id, cast.voter_index)
             case actions.RequestDeposit():
                 self.deposit_request_count += 1
-                cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive)))
+                proof = b"" if action.is_exclusive else context.reserve.proof
+                cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive, proof)))
             case actions.DeferDeposit():
                 response_time_ms = cast.hello.response_time_ms
                 self.backlog.add_deposit(cast.voter_index, action.deposit, response_time_ms)

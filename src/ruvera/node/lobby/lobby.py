@@ -231,6 +231,8 @@ class Lobby:
 
     def _seat_voters(self, now_s: float) -> None:
         """In heavy traffic, slow devices share rosters, unless they have waited too long."""
+        if not self._context.reserve.proof:
+            return  # No device would deal.
         size, is_heavy = self._placement.get_roster_size(), self._placement.traffic.is_heavy()
         queues: tuple[list[_WaitingTicket], list[_WaitingTicket]] = [], []
         for item in self._waiting.values():
@@ -262,6 +264,7 @@ class Lobby:
             tickets,
             sent_at_s=self._runtime.get_wall_time_s(),
             needs_claim=needs_claim or now_s < self._claim_until_s,
+            reserve_proof=self._context.reserve.proof,
         )
         self._runtime.send(coordinator, message)
 

@@ -74,6 +74,7 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     tickets: Annotated[tuple[Ticket, ...], CLUSTER_SIZE_LIMIT]
     sent_at_s: float = 0.0
     needs_claim: bool = False
+    reserve_proof: bytes = b""
 
 
 class ClaimTickets(Record, frozen=True, tag="claim_tickets"):
