@@ -6,4 +6,6 @@
 - **Options.** A timeout of 10 s for every grace would cost handshakes when deposits queue at a peak, and disks with an fsync of 3 s need longer. A new excuse in the harness would have left the loss.
 - **First attempt.** A minimum of 10 s equaled the longest hold of an unavailable gateway. `test_many_waiting_devices_reconnect_slowly_during_an_outage` then counted 814 connections, against a limit of 800.
 - **Test.** `test_voter_whose_gateway_withholds_its_deposit_in_a_short_grace_is_counted`, which failed before.
-- **Limit.** A gateway that claims a queue still holds a cast for 200 s. Three malicious gateways in a row still use up a short grace.
+- **A false queue** held a cast for 200 s even then. That timeout is now a third of the time until the end of the grace, and at least the other one. It is unchanged for a cast that starts 800 s or more before that end.
+  A third of the grace itself was rejected: it would cost handshakes in every overload, and [45 s did](k27-chosen-voter.md). Test: `test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted`.
+- **Limit.** Three malicious gateways in a row still use up a short grace. A device whose clock is minutes slow still waits for 200 s in a false queue.

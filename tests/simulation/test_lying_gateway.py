@@ -86,3 +86,22 @@ def test_voter_whose_gateway_withholds_its_ticket_is_counted(election, monkeypat
     add_voters(election, 32, region=1)
     election.world.run_for(30)
     assert_counted(election, [device], timeout_s=0)
+
+
+@pytest.mark.parametrize(("grace_s", "cast_delay_s"), [(30, 0), (260, 0), (260, 150)])
+def test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted(
+    election, monkeypatch, cast_delay_s
+):
+    send_to_device = DeviceSocket.send_to_device
+
+    def claim_queue(socket, data):
+        if socket.host.index == GATEWAY and socket.hello:
+            data = encode(Waiting(60_000, False, WaitReason.QUEUED))
+        send_to_device(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "send_to_device", claim_queue)
+    election.schedule_close(2)
+    [device] = add_voters(election, 1, region=GATEWAY, reading_s=1 + cast_delay_s)
+    election.wait_until(lambda: device.deposit_s, 1 + cast_delay_s + 70, "deposit")
+    assert device.deposit_s > device.row.arrival_s + 10
+    assert_counted(election, [device])

@@ -40,6 +40,11 @@ def compute_progress_timeout_s(grace_s: float, has_deposit_proof: bool) -> float
     return min(PROGRESS_TIMEOUT_S, max(MIN_PROGRESS_TIMEOUT_S, grace_s / 3))
 
 
+def compute_queued_timeout_s(remaining_s: float, progress_timeout_s: float) -> float:
+    """Return a timeout with which a false queue uses up only a third of `remaining_s`."""
+    return max(progress_timeout_s, min(QUEUED_PROGRESS_TIMEOUT_S, remaining_s / 3))
+
+
 class Gateway(NamedTuple):
     """An open connection, and the round trip time of its handshakes."""
 
@@ -59,6 +64,7 @@ class GatewayLink:
         self.gateway: Gateway | None = None
         self.backoff = Backoff(rng)
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
+        self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
         self._preferred_servers: list[ServerInfo] = []
         self._was_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
@@ -89,7 +95,7 @@ class GatewayLink:
             if reason is WaitReason.LOBBY:
                 self.backoff.reset()  # The gateway has admitted the cast.
             self._was_queued |= reason is WaitReason.QUEUED
-            timeout_s = QUEUED_PROGRESS_TIMEOUT_S if self._was_queued else self.progress_timeout_s
+            timeout_s = self.queued_timeout_s if self._was_queued else self.progress_timeout_s
             self._progress_deadline_s = self._progress_s + timeout_s
             # On a slow link, even an immediate answer takes longer than the slack.
             self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S

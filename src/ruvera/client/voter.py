@@ -13,7 +13,12 @@ from typing import Self
 
 from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
 from ruvera.client.fan_out import iterate_replies
-from ruvera.client.gateway_link import Gateway, GatewayLink, compute_progress_timeout_s
+from ruvera.client.gateway_link import (
+    Gateway,
+    GatewayLink,
+    compute_progress_timeout_s,
+    compute_queued_timeout_s,
+)
 from ruvera.client.rollback import commit_report
 from ruvera.client.state_store import StateStore, load_state
 from ruvera.client.state_writer import StateWriter
@@ -296,6 +301,9 @@ class VoterClient:
         self._report_progress(server, step.wait_reason is WaitReason.QUEUED)
         link.progress_timeout_s = compute_progress_timeout_s(
             self._manifest.grace_s, self.device.deposit_proof is not None
+        )
+        link.queued_timeout_s = compute_queued_timeout_s(
+            self.device.get_time_until_grace_end_s(), link.progress_timeout_s
         )
         link.expect_frame(step.next_frame_s, step.wait_reason)
         for reply in step.frames:

@@ -199,6 +199,10 @@ class Device:
         """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
         return self._clock.get_cast_duration_s()
 
+    def get_time_until_grace_end_s(self) -> float:
+        """Return how long a deposit can still be recorded, by this device's clock."""
+        return self._closes_at_s + self._manifest.grace_s - self.wall_clock()
+
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self.status, self.is_casting, self._depositor.proof = None, False, None

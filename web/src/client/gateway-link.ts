@@ -30,6 +30,11 @@ export function computeProgressTimeoutMs(graceS: number, hasDepositProof: boolea
   return Math.min(PROGRESS_TIMEOUT_MS, Math.max(MIN_PROGRESS_TIMEOUT_MS, (1000 * graceS) / 3));
 }
 
+/** Returns a timeout with which a false queue uses up only a third of `remainingMs`. */
+export function computeQueuedTimeoutMs(remainingMs: number, progressTimeoutMs: number): number {
+  return Math.max(progressTimeoutMs, Math.min(QUEUED_PROGRESS_TIMEOUT_MS, remainingMs / 3));
+}
+
 /**
  * When a frame is overdue, the link connects to the next server, and changes to it only if the
  * frame has still not arrived. A false suspicion thus costs a handshake and no progress.
@@ -39,6 +44,7 @@ export class GatewayLink {
   connection: Connection | null = null;
   isClosed = false;
   progressTimeoutMs = PROGRESS_TIMEOUT_MS;
+  queuedTimeoutMs = QUEUED_PROGRESS_TIMEOUT_MS;
   #nextConnection: Connection | null = null;
   #connecting: AbortController | null = null;
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
@@ -147,7 +153,7 @@ export class GatewayLink {
   }
 
   #getTimeUntilStallMs(): number {
-    const timeoutMs = this.#wasQueued ? QUEUED_PROGRESS_TIMEOUT_MS : this.progressTimeoutMs;
+    const timeoutMs = this.#wasQueued ? this.queuedTimeoutMs : this.progressTimeoutMs;
     return Math.max(0, this.#progressMs + timeoutMs - performance.now());
   }
 

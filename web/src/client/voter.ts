@@ -19,7 +19,7 @@ import type { BallotStatus } from "../protocol/welcome.ts";
 import { CONNECT_ROUND_TRIP_COUNT, type Connection } from "./connection.ts";
 import { HEDGE_DELAY_MS, ServerRotation } from "./failover.ts";
 import { iterateReplies } from "./fan-out.ts";
-import { computeProgressTimeoutMs, GatewayLink } from "./gateway-link.ts";
+import { computeProgressTimeoutMs, computeQueuedTimeoutMs, GatewayLink } from "./gateway-link.ts";
 import type { Lookup } from "./lookup.ts";
 import { StorageError } from "./row-log.ts";
 import type { StateStore } from "./state-store.ts";
@@ -300,6 +300,8 @@ export class VoterClient {
       if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));
       const { graceS } = this.lookup.manifest;
       link.progressTimeoutMs = computeProgressTimeoutMs(graceS, device.depositProof !== null);
+      const remainingMs = device.getTimeUntilGraceEndMs();
+      link.queuedTimeoutMs = computeQueuedTimeoutMs(remainingMs, link.progressTimeoutMs);
       link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
       if (step.waitReason === "lobby") link.backoff.reset(); // The gateway has admitted the cast.
       if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();

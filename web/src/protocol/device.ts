@@ -200,6 +200,11 @@ export class Device {
     return this.isCasting && this.isCountFinal ? CAST_TIMEOUT_MS : this.#clock.getCastDurationMs();
   }
 
+  /** Returns how long a deposit can still be recorded, by this device's clock. */
+  getTimeUntilGraceEndMs(): number {
+    return 1000 * (this.#closesAtS + this.manifest.graceS) - Date.now();
+  }
+
   /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */
   hasBegunInTime(): boolean {
     return this.#clock.hasBegunInTime(this.#closesAtS);

@@ -2,7 +2,11 @@ import "fake-indexeddb/auto";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
 import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
-import { computeProgressTimeoutMs, GatewayLink } from "../../src/client/gateway-link.ts";
+import {
+  computeProgressTimeoutMs,
+  computeQueuedTimeoutMs,
+  GatewayLink,
+} from "../../src/client/gateway-link.ts";
 import { listRowKeys, readRow, updateRow } from "../../src/client/row-log.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
@@ -69,16 +73,21 @@ describe("GatewayLink", () => {
   }
 
   test.each([
-    [false, 260, false, 45],
-    [true, 260, false, 200],
-    [false, 60, false, 20],
-    [false, 5, false, 12],
-    [false, 60, true, 45],
+    [false, 260, false, 3600, 45],
+    [true, 260, false, 3600, 200],
+    [true, 30, false, 3600, 200],
+    [true, 260, false, 240, 80],
+    [true, 30, false, 30, 12],
+    [true, 260, false, -10, 45],
+    [false, 60, false, 3600, 20],
+    [false, 5, false, 3600, 12],
+    [false, 60, true, 3600, 45],
   ])(
-    "leaves a gateway that only sends heartbeats (queued: %s, grace: %i s, proof: %s)",
-    async (isQueued, graceS, hasDepositProof, timeoutS) => {
+    "leaves a gateway that only sends heartbeats (queued: %s, grace: %i s, proof: %s, left: %i s)",
+    async (isQueued, graceS, hasDepositProof, remainingS, timeoutS) => {
       const { link } = await createLink();
       link.progressTimeoutMs = computeProgressTimeoutMs(graceS, hasDepositProof);
+      link.queuedTimeoutMs = computeQueuedTimeoutMs(1000 * remainingS, link.progressTimeoutMs);
       const { connection } = link;
       let elapsedS = 0;
       for (; link.connection === connection && elapsedS < 285; elapsedS++) {
