@@ -60,8 +60,9 @@ class MockConnection:
 class RecentDealer(Device):
     """Accepts one server's receipt, as a device does that has just dealt in its cluster."""
 
-    def _confirm_receipt(self, details):
-        return True
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._tracker._confirm_receipt = lambda _details: True
 
 
 class MockNetwork:

@@ -19,7 +19,7 @@ from ruvera.election.credentials import parse_code
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import verify_receipt
 from ruvera.page.translation import ENGLISH_FILE
-from ruvera.protocol.device import Stage
+from ruvera.protocol.device_step import Stage
 from tests.compatibility.servers import format_server_options, start_servers
 from tests.end_to_end.commands import run_ruvera, start_ruvera
 from tests.end_to_end.deposits import RESERVE_SIZE

@@ -155,6 +155,7 @@ def generate_deposit_vectors() -> dict:
         "trusteeExchangeKeys": [
             encode_scalars([item.exchange_key]) for item in election.trustee_identities
         ],
+        "reserveProof": FALLBACK.reserve_proof,
         "deposit": encode(deposit),
         "digest": compute_deposit_digest(manifest.digest, deposit.public),
         "shares": [encode_scalars(open_test_share(election, key, deposit, i)) for i in indexes],

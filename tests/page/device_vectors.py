@@ -26,6 +26,7 @@ from tests.support.clusters import (
     create_welcome,
     grant_code,
     replace_members,
+    sign_reserve,
     start_exposed_voters,
     start_voters,
 )
@@ -266,7 +267,9 @@ def record_complete_round(recorder: Recorder) -> None:
     keys = cluster.deals.cluster.keys
     other_keys = replace(keys, roster_digest=bytes(32))
     recorder.add_invalid("decline before the deal", frames.DeclineRequest(other_keys))
-    recorder.add_valid("roster of the counted cluster", cluster.roster)
+    reserve_proof = sign_reserve(recorder.ledger.election, [0, 1])  # Also valid with f = 1.
+    roster = replace(cluster.roster, reserve_proof=reserve_proof)
+    recorder.add_valid("roster of the counted cluster", roster)
     cluster.collect_deals()
     proposal = cluster.build_proposal(positions, 1)
     recorder.add_valid("repeated roster", cluster.roster)

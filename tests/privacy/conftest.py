@@ -13,7 +13,7 @@ from ruvera.client.voter import VoterClient
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
-from ruvera.protocol.device import Step
+from ruvera.protocol.device_step import Step
 from ruvera.protocol.upgrade import HELLO_HEADER, decode_hello_header
 from ruvera.serialization import encode
 from tests.privacy.typescript_voter import TypeScriptVoter, start_device_process

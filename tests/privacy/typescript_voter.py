@@ -11,7 +11,7 @@ import pytest
 from ruvera.election.credentials import format_code
 from ruvera.errors import VerificationError
 from ruvera.page.site import pin_manifest
-from ruvera.protocol.device import Step
+from ruvera.protocol.device_step import Step
 from ruvera.protocol.outcome import build_result
 from ruvera.serialization import encode
 from tests.support.clusters import LocalVoter

@@ -11,7 +11,8 @@ from ruvera.election.amendments import AmendmentKind
 from ruvera.election.entries import ClusterAborted
 from ruvera.errors import InputError, VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.device import Device, Stage
+from ruvera.protocol.device import Device
+from ruvera.protocol.device_step import Stage
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.support.clusters import (

@@ -5,7 +5,7 @@ import pytest
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
-from ruvera.protocol.device import Stage
+from ruvera.protocol.device_step import Stage
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
 from tests.support.clusters import (

@@ -16,8 +16,9 @@ from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.collectors import ConfirmationCollector, DealCollector, ReleaseCollector
-from ruvera.protocol.device import Device, Step
+from ruvera.protocol.device import Device
 from ruvera.protocol.device_state import decode_device_state
+from ruvera.protocol.device_step import Step
 from ruvera.protocol.digests import compute_permit_digest
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult

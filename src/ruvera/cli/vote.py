@@ -38,7 +38,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, RuveraError, VerificationError
 from ruvera.protocol.depositor import DepositProof
-from ruvera.protocol.device import Stage
+from ruvera.protocol.device_step import Stage
 from ruvera.protocol.outcome import CastResult, Outcome, build_result
 from ruvera.text.time_format import format_time
 

@@ -32,7 +32,8 @@ from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
 from ruvera.protocol.depositor import DepositProof
-from ruvera.protocol.device import Device, Stage, Step
+from ruvera.protocol.device import Device
+from ruvera.protocol.device_step import Stage, Step
 from ruvera.protocol.frames import WaitReason
 from ruvera.protocol.outcome import (
     CastResult,

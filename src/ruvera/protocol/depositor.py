@@ -7,15 +7,18 @@ deposit, since the ledger can also delete one.
 """
 
 from dataclasses import dataclass
+from math import inf
 from random import Random
 
 from ruvera.crypto.channel import EXCHANGE_KEY_SIZE
 from ruvera.crypto.group import Point, decode_scalars
 from ruvera.crypto.signing import SigningKey
-from ruvera.election.deposit_proof import ProvenDeposit
+from ruvera.election.checkpoint import ProvenEntry
+from ruvera.election.deposit_proof import ProvenDeposit, verify_deposit_proof
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.protocol import frames
+from ruvera.protocol.cast_clock import CastClock
 from ruvera.protocol.deposit import (
     compute_deposit_digest,
     create_deposit,
@@ -23,11 +26,14 @@ from ruvera.protocol.deposit import (
     upgrade_deposit,
 )
 from ruvera.protocol.device_state import Attempt, DeviceState, StateCipher
+from ruvera.protocol.device_step import Step
 from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
 from ruvera.protocol.reserve_proof import verify_reserve_proof
+from ruvera.protocol.server_claims import ServerClaims
+from ruvera.serialization import encode
 
 # Ten exclusive deposits precede any roster, and a roster needs twelve other members. With such a
 # roll, a fallback gains nothing, and a gateway's request for one could only leave a set short:
@@ -57,14 +63,23 @@ class Depositor:
     """Updates `state`, which the caller persists before it sends `state.deposit`."""
 
     def __init__(
-        self, manifest: Manifest, state: DeviceState, cipher: StateCipher, rng: Random
+        self,
+        manifest: Manifest,
+        state: DeviceState,
+        cipher: StateCipher,
+        clock: CastClock,
+        claims: ServerClaims,
+        rng: Random,
     ) -> None:
         self.proof: DepositProof | None = None
         self.is_proof_due = False  # From each Hello until its gateway proves a deposit.
         self._manifest = manifest
         self._state = state
         self._cipher = cipher
+        self._clock = clock
+        self._claims = claims
         self._rng = rng
+        self._deposited_at_s = -inf
 
     @property
     def may_deal(self) -> bool:
@@ -104,30 +119,59 @@ class Depositor:
         )
         state.deposit_count += 1
         state.is_exclusive |= is_exclusive
+        self._deposited_at_s = self._clock.wall_clock()
+        self._claims.clear()  # An earlier refusal says nothing about this deposit.
 
-    def upgrade_fallback(self, attempt: Attempt) -> bool:
-        """Make the stored fallback exclusive if `attempt` could still deal. Return success."""
+    def upgrade_fallback(self, attempt: Attempt) -> None:
+        """Make the stored fallback exclusive if `attempt` could still deal."""
         state, deposit = self._state, self._state.deposit
         is_undealt = self.may_deal and attempt.seat is None
         if deposit is None or deposit.public.join != attempt.join or not is_undealt:
-            return False
+            return
         state.deposit = upgrade_deposit(self._manifest, deposit, SigningKey(attempt.signing_seed))
         state.is_exclusive = True
+        self._deposited_at_s = self._clock.wall_clock()
+
+    def handle_entry(self, entry: ProvenEntry, gateway_name: str) -> Step:
+        """Process the `entry` of a Deposited frame."""
+        self.is_proof_due = False
+        if not self.confirm_entry(entry, gateway_name):
+            return Step(retry_after_s=0.0, needs_agreement=True)
+        self._erase_unneeded_secrets()
+        return Step(encode(self._state))
+
+    def confirm_entry(self, entry: ProvenEntry, server_name: str) -> bool:
+        """Count one server's proof, and set `proof` if the ledger has recently held its deposit.
+
+        Return whether it has. A proof that a recovery has dropped still verifies, but that of a
+        recent deposit is new.
+        """
+        proven = verify_deposit_proof(self._manifest, entry, self._state.voter_index)
+        if self.proof is not None and self.proof.digest == proven.digest:
+            return True
+        is_own = self._is_own_deposit(proven.digest)
+        is_new = is_own and self._clock.is_recent(self._deposited_at_s)
+        if not is_new and not self._claims.confirm_proof(proven.digest, server_name):
+            return False
+        is_sole_ballot = is_own and not self._has_other_ballot(proven)
+        self.proof = DepositProof(proven.digest, is_sole_ballot, self._clock.get_cast_duration_s())
         return True
 
-    def is_own_deposit(self, digest: bytes) -> bool:
+    def withdraw_denied_proof(self, frame: frames.ServerFrame) -> None:
+        """Forget `proof` if `frame` shows that its gateway lacks the deposit."""
+        if self.proof is not None and self._is_denial(frame):
+            # One server suffices, since the member only stays until f + 1 prove it again.
+            self._claims.discard_claim(self.proof.digest)
+            self.proof, self._deposited_at_s = None, -inf
+
+    def _is_own_deposit(self, digest: bytes) -> bool:
         """Return whether `digest` is that of this cast's deposit."""
         deposit = self._state.deposit
         return deposit is not None and digest == compute_deposit_digest(
             self._manifest.digest, deposit.public
         )
 
-    def accept_proof(self, proven: ProvenDeposit, cast_duration_s: float) -> None:
-        """Set `proof`. The caller has established that the ledger recently held `proven`."""
-        is_sole_ballot = self.is_own_deposit(proven.digest) and not self._has_other_ballot(proven)
-        self.proof = DepositProof(proven.digest, is_sole_ballot, cast_duration_s)
-
-    def is_denial(self, frame: frames.ServerFrame) -> bool:
+    def _is_denial(self, frame: frames.ServerFrame) -> bool:
         """Return whether a gateway that has the voter's deposit would not have sent `frame`."""
         match frame:
             case frames.Welcome():
@@ -136,10 +180,10 @@ class Depositor:
                 return self.is_proof_due and frame.reason in (WaitReason.LOBBY, WaitReason.CLUSTER)
         return isinstance(frame, frames.DepositRequest | frames.Refused)
 
-    def erase_unneeded_secrets(self) -> None:
+    def _erase_unneeded_secrets(self) -> None:
         """Erase the choice if only the proven deposit can count it, since the member may leave."""
         state = self._state
-        if self.proof and self.is_own_deposit(self.proof.digest) and not self.may_deal:
+        if self.proof and self._is_own_deposit(self.proof.digest) and not self.may_deal:
             state.encrypted_choice = b""
             if state.attempt is not None:
                 state.attempt.encrypted_secrets = b""

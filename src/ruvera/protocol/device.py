@@ -2,12 +2,9 @@
 
 from collections.abc import Callable
 from copy import copy
-from dataclasses import replace
-from enum import Enum
-from math import inf
 from random import Random
 
-from msgspec import Struct, structs
+from msgspec import structs
 
 from ruvera.crypto.ballot import PreparedBallot
 from ruvera.crypto.commitments import Opening
@@ -15,16 +12,11 @@ from ruvera.crypto.group import Point
 from ruvera.crypto.signing import SigningKey
 from ruvera.crypto.vector_sharing import PreparedPolynomial
 from ruvera.election.ballot_layout import Choice
-from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.credentials import Credential
-from ruvera.election.deposit_proof import verify_deposit_proof
-from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import (
     Receipt,
-    ReceiptDetails,
-    verify_election_key,
     verify_proven_entry,
-    verify_receipt,
 )
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
@@ -33,24 +25,22 @@ from ruvera.protocol.cast_clock import CastClock
 from ruvera.protocol.decline import decline_roster
 from ruvera.protocol.depositor import Depositor, DepositProof
 from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
+from ruvera.protocol.device_step import Stage, Step
 from ruvera.protocol.digests import (
     compute_commitment_digest,
     compute_gateway_digest,
 )
 from ruvera.protocol.exclusion import is_exposed_by, may_be_gateway_fault
-from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, Period, RefusalReason, WaitReason
+from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, WaitReason
 from ruvera.protocol.join import PreparedJoin, get_ballot_key, prepare_join
 from ruvera.protocol.member import Member
-from ruvera.protocol.outcome import CastResult, build_result
+from ruvera.protocol.outcome import build_result
 from ruvera.protocol.roster import derive_cluster
-from ruvera.protocol.server_claims import ServerClaims, verify_refusal
+from ruvera.protocol.server_claims import ServerClaims
 from ruvera.protocol.shares import ShareExchange, prepare_polynomial
+from ruvera.protocol.status_tracker import StatusTracker
 from ruvera.protocol.welcome import (
     BallotStatus,
-    is_final_close,
-    verify_cancellation,
-    verify_period,
-    verify_welcome,
 )
 from ruvera.serialization import encode
 
@@ -58,41 +48,9 @@ from ruvera.serialization import encode
 QUEUED_SLACK_S = 5.0
 
 
-class Stage(Enum):
-    """How far the current attempt has come."""
-
-    IDLE = "idle"
-    JOINED = "joined"
-    DEALT = "dealt"
-    CONFIRMED = "confirmed"
-    RELEASED = "released"
-    SAVED = "saved"
-
-
-class Step(Struct, frozen=True):
-    """The driver's next actions, in order: persist `state`, send `frames`, report `result`.
-
-    With `retry_after_s` the driver disconnects and tries another server after that delay. It also
-    fails over if no frame arrives within `next_frame_s` plus the round trip. With
-    `needs_agreement` it first passes other servers' answers to an Open to `handle_look_up`.
-    """
-
-    state: bytes | None = None
-    frames: tuple[bytes, ...] = ()
-    result: CastResult | None = None
-    retry_after_s: float | None = None
-    next_server: ServerInfo | None = None
-    next_frame_s: float = DEFAULT_NEXT_FRAME_S
-    wait_reason: WaitReason | None = None
-    needs_agreement: bool = False
-
-
 class Device:
     """One voter on one device. Every method that a server's data reaches may raise
     VerificationError, after which the driver connects to another server.
-
-    `status` is what the gateways have said since `open`. The driver sets `gateway_name` to the name
-    of the server with which it exchanges frames.
     """
 
     _ballot_class = PreparedBallot
@@ -105,27 +63,44 @@ class Device:
         stored_state: bytes | None,
         rng: Random,
     ) -> None:
-        self.gateway_name = ""
-        self.status: BallotStatus | None = None
         self._manifest = manifest
-        self._election_key = election_key
         self._voter_key = credential.derive_signing_key(manifest.election_id)
         self._rng = rng
         self._cipher = StateCipher(credential, rng)
         self._state = load_device_state(
             stored_state, manifest, credential.voter_index, self._cipher
         )
-        self.is_casting = self._state.cast_at_s is not None
-        self._closes_at_s: float = manifest.closes_at_s
         self._prepared_join: PreparedJoin | None = None
         self._prepared_polynomial: PreparedPolynomial | None = None
-        self._depositor = Depositor(manifest, self._state, self._cipher, rng)
-        self._claims = ServerClaims(manifest)
-        self._clock = CastClock(self._state)
+        self._claims = claims = ServerClaims(manifest)
+        self._clock = clock = CastClock(self._state)
+        self._depositor = Depositor(manifest, self._state, self._cipher, clock, claims, rng)
+        self._tracker = StatusTracker(
+            manifest, self._voter_key.public_key, self._state, clock, claims, self._depositor
+        )
+        self._tracker.election_key = election_key
         self._response_time_ms = 0
-        self._dealt_at_s = self._deposited_at_s = self._receipt_at_s = -inf
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
+
+    @property
+    def gateway_name(self) -> str:
+        """The driver sets this to the name of the server with which it exchanges frames."""
+        return self._tracker.gateway_name
+
+    @gateway_name.setter
+    def gateway_name(self, name: str) -> None:
+        self._tracker.gateway_name = name
+
+    @property
+    def status(self) -> BallotStatus | None:
+        """What the gateways have said since `open`."""
+        return self._tracker.status
+
+    @property
+    def is_casting(self) -> bool:
+        """Whether a cast has started, and is neither suspended nor finished."""
+        return self._tracker.is_casting
 
     @property
     def wall_clock(self) -> Callable[[], float]:
@@ -175,9 +150,7 @@ class Device:
     @property
     def stored_receipt(self) -> Receipt | None:
         """The latest receipt of this code. A recovery may have dropped its ballot."""
-        if self._state.receipt_code_digest != self._state.code_digest:
-            return None
-        return self._state.receipt or self._state.earlier_receipt
+        return self._tracker.stored_receipt
 
     @property
     def is_receipt_omitted(self) -> bool:
@@ -192,7 +165,7 @@ class Device:
     @property
     def can_build_hello(self) -> bool:
         """Whether a cast has a join to send. Until then, a connection begins with `build_open`."""
-        has_join = self._state.attempt is not None and self._election_key is not None
+        has_join = self._state.attempt is not None and self._tracker.election_key is not None
         return self.is_casting and has_join
 
     def get_cast_duration_s(self) -> float:
@@ -201,11 +174,11 @@ class Device:
 
     def get_time_until_grace_end_s(self) -> float:
         """Return how long a deposit can still be recorded, by this device's clock."""
-        return self._closes_at_s + self._manifest.grace_s - self.wall_clock()
+        return self._tracker.closes_at_s + self._manifest.grace_s - self.wall_clock()
 
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
-        self.status, self.is_casting, self._depositor.proof = None, False, None
+        self._tracker.status, self._tracker.is_casting, self._depositor.proof = None, False, None
         self._claims.clear()
         if self._clock.get_begin_time_s() < self._manifest.opens_at_s:
             self._state.began_at_s = self.wall_clock()
@@ -226,7 +199,7 @@ class Device:
         slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
         self._claims.clear()  # An earlier refusal may no longer hold.
         self._depositor.proof = None
-        if state.receipt is not None and self._clock.is_recent(self._receipt_at_s):
+        if state.receipt is not None and self._clock.is_recent(self._tracker.receipt_at_s):
             if choice is not None:
                 state.erase_cast()
             reason = "saved" if state.cast_digests else "already_voted"
@@ -235,25 +208,25 @@ class Device:
         if choice is None and not has_unfinished_cast:
             if (receipt := state.receipt or state.earlier_receipt) is None:
                 raise InputError("there is no unfinished ballot to resume; give a choice")
-            state.receipt, self.is_casting = receipt, True
+            state.receipt, self._tracker.is_casting = receipt, True
             return Step(retry_after_s=0.0)
         state.archive_receipt()
         if slots is not None and slots != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice = self._cipher.encrypt(slots)
         self._clock.start_cast(is_resumed=choice is None)
-        self.is_casting = True
+        self._tracker.is_casting = True
         # Only a Welcome can show whether a voter who began after the closing time is too late.
-        if self._clock.has_begun_in_time(self._closes_at_s):
+        if self._clock.has_begun_in_time(self._tracker.closes_at_s):
             self._start_attempt()
         # A gateway that has refused without sending the election key may never update its Welcome.
-        is_refused = self._election_key is None and self.status is not None
+        is_refused = self._tracker.election_key is None and self.status is not None
         return Step(encode(state), retry_after_s=0.0 if is_refused else None)
 
     def build_open(self) -> bytes:
         """Return the first frame of a connection without a Hello. It has nothing of the choice."""
         version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
-        voter_key, has_key = self._voter_key.public_key, self._election_key is not None
+        voter_key, has_key = self._voter_key.public_key, self._tracker.election_key is not None
         return encode(frames.Open(version, digest, self._state.voter_index, voter_key, has_key))
 
     def build_hello(self, response_time_ms: int) -> bytes:
@@ -261,7 +234,7 @@ class Device:
         for this device's deal by `response_time_ms`."""
         self._response_time_ms, self._depositor.is_proof_due = response_time_ms, True
         attempt, wait_s = self._get_attempt(), self.get_cast_duration_s()
-        seated_s = min(wait_s, max(self.wall_clock() - self._dealt_at_s, 0.0))
+        seated_s = min(wait_s, max(self.wall_clock() - self._tracker.dealt_at_s, 0.0))
         gateway_digest = compute_gateway_digest(self._manifest.digest, self.gateway_name)
         hello = frames.Hello(
             frames.PROTOCOL_VERSION,
@@ -285,16 +258,13 @@ class Device:
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
         frame = frames.decode_server_frame(data)
-        if self.deposit_proof is not None and self._depositor.is_denial(frame):
-            # One server suffices, since the member only stays until f + 1 prove it again.
-            self._claims.discard_claim(self.deposit_proof.digest)
-            self._depositor.proof, self._deposited_at_s = None, -inf
+        self._depositor.withdraw_denied_proof(frame)
         match frame:
             case frames.Welcome():
                 return self._handle_welcome(frame)
             case frames.Counted():
-                return self._handle_receipt(frame.receipt)
-            case frames.Waiting() if self._is_opening_overdue():
+                return self._tracker.handle_receipt(frame.receipt)
+            case frames.Waiting() if self._tracker.is_opening_overdue():
                 return Step(retry_after_s=0.0)
             case frames.Waiting():
                 self._default_next_frame_s = frame.default_next_frame_ms / 1000
@@ -310,13 +280,13 @@ class Device:
                 server = servers[index] if index is not None and index < len(servers) else None
                 return Step(retry_after_s=frame.delay_ms / 1000, next_server=server)
             case frames.Refused():
-                return self._handle_refusal(frame)
+                return self._tracker.handle_refusal(frame)
         if not self.can_build_hello:
             raise VerificationError("the server sent a cluster's frame before the device's join")
         if isinstance(frame, frames.DepositRequest):
             step = self._send_deposit(frame)
         elif isinstance(frame, frames.Deposited):
-            step = self._handle_deposit_entry(frame.entry)
+            step = self._depositor.handle_entry(frame.entry, self.gateway_name)
         elif not self._depositor.may_deal:
             step = Step()  # An honest lobby may have seated the join before its deposit.
         elif isinstance(frame, frames.Roster):
@@ -333,13 +303,7 @@ class Device:
 
         Once `deposit_proof` changes, the driver passes its gateway's frame to `handle_frame` again.
         """
-        frame = frames.decode_server_frame(data)
-        if isinstance(frame, frames.Welcome) and frame.voter_key == self._voter_key.public_key:
-            if frame.receipt is not None:
-                return self._handle_receipt(frame.receipt, frame.period)
-            if frame.deposit_entry is not None:
-                self._confirm_deposit(frame.deposit_entry)
-        return Step()
+        return self._tracker.handle_look_up(frames.decode_server_frame(data))
 
     def replace_join(self) -> Step:
         """Replace an undealt join after an invalid frame.
@@ -358,9 +322,7 @@ class Device:
 
     def give_up(self) -> Step:
         """End the cast at the client's own deadline."""
-        if self.deposit_proof is not None:
-            return self._finish_cast("deposited")
-        return self._finish_cast("unconfirmed_receipt" if self.stored_receipt else "no_receipt")
+        return self._tracker.give_up()
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:
@@ -368,14 +330,9 @@ class Device:
         return self._state.attempt
 
     def _get_election_key(self) -> Point:
-        if self._election_key is None:
+        if self._tracker.election_key is None:
             raise InvariantError("the device has no election key")
-        return self._election_key
-
-    def _is_opening_overdue(self) -> bool:
-        """Return whether the gateway may be withholding the Welcome that opens the ballot."""
-        is_refused = self.status is not None and self.status.refusal is RefusalReason.NOT_OPEN
-        return is_refused and not self.is_casting and self.wall_clock() >= self._manifest.opens_at_s
+        return self._tracker.election_key
 
     def _decrypt_choice(self) -> bytes | None:
         """Return the value of each slot, if a choice is stored."""
@@ -387,60 +344,19 @@ class Device:
         return encode(self._state) if self.is_casting and self._clock.correct_cast_time() else None
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
-        manifest, state = self._manifest, self._state
-        closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
-        if closes_at_s < self._closes_at_s and not self.is_casting:
-            # A recovery can drop an extension, but a server can also omit it.
-            if not self._claims.confirm_denial(closes_at_s, self.gateway_name):
-                return Step(retry_after_s=0.0)
-            self._claims.discard_claim(closes_at_s)
-            self._closes_at_s = closes_at_s
-        self._closes_at_s = max(self._closes_at_s, closes_at_s)
+        previous_state = copy(self._state)
         self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
-        is_own_key = welcome.voter_key == self._voter_key.public_key
-        if is_own_key and welcome.receipt is not None:
-            return self._handle_receipt(welcome.receipt, welcome.period)
-        deposit_entry = welcome.deposit_entry if is_own_key else None
-        if deposit_entry is not None and not self._confirm_deposit(deposit_entry):
-            return Step(retry_after_s=0.0, needs_agreement=True)
-        if self._election_key is None and welcome.opening_entry is not None:
-            self._election_key = verify_election_key(manifest, welcome.opening_entry)
-        status = BallotStatus(welcome.period, self._closes_at_s)
-        # A join may already hold a seat, so only the answer to its Hello can end it.
-        if state.attempt is None or not self.is_casting:
-            period = verify_period(manifest, welcome.grace_entry, self._closes_at_s)
-            if not is_own_key:
-                return self._refuse_if_confirmed(RefusalReason.WRONG_CODE, welcome.period)
-            # One server may omit the voter's receipt, or the extension that superseded the grace.
-            if period is Period.CLOSED and (
-                deposit_entry is None or is_final_close(welcome.grace_entry)
-            ):
-                return self._refuse_closed(welcome.grace_entry, welcome.period)
-            if period is Period.GRACE and self._clock.has_begun_late(welcome, self._closes_at_s):
-                return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
-        if self.is_casting and state.receipt is not None:
-            is_agreed = self._claims.confirm_denial(None, self.gateway_name)
-            return self.give_up() if is_agreed else Step(retry_after_s=0.0)
-        previous_state = copy(state)
-        if state.attempt is None and welcome.period is Period.BEFORE_OPENING:
-            if not self._confirm_refusal(RefusalReason.NOT_OPEN):
-                return Step(retry_after_s=0.0)
-            if self.is_casting:
-                return self._refuse(RefusalReason.NOT_OPEN, welcome.period)
-            status, state.began_at_s = replace(status, refusal=RefusalReason.NOT_OPEN), None
-        if self._election_key is None and status.refusal is None:
-            return Step(retry_after_s=0.0)
-        self.status = status
-        state.began_in_time |= welcome.period is not Period.BEFORE_OPENING
+        if (step := self._tracker.handle_welcome(welcome)) is not None:
+            return step
         self._start_attempt()
         return Step(
-            None if state == previous_state else encode(state),
+            None if self._state == previous_state else encode(self._state),
             next_frame_s=welcome.next_frame_ms / 1000,
         )
 
     def _start_attempt(self) -> None:
         """Create the next join, or as much of it as the election key and the choice allow."""
-        state, manifest, election_key = self._state, self._manifest, self._election_key
+        state, manifest, election_key = self._state, self._manifest, self._tracker.election_key
         if election_key is None or state.attempt is not None:
             return
         if self._prepared_join is None:
@@ -480,35 +396,9 @@ class Device:
                     return Step()
                 attempt = self._create_attempt(election_key, slots)
             self._depositor.store_deposit(election_key, attempt, is_exclusive)
-            self._deposited_at_s = self.wall_clock()
-            self._claims.clear()  # An earlier refusal says nothing about this deposit.
-        elif request.is_exclusive and self._depositor.upgrade_fallback(attempt):
-            self._deposited_at_s = self.wall_clock()
+        elif request.is_exclusive:
+            self._depositor.upgrade_fallback(attempt)
         return Step(encode(state), (encode(state.deposit),))
-
-    def _handle_deposit_entry(self, entry: ProvenEntry) -> Step:
-        self._depositor.is_proof_due = False
-        if not self._confirm_deposit(entry):
-            return Step(retry_after_s=0.0, needs_agreement=True)
-        self._depositor.erase_unneeded_secrets()
-        return Step(encode(self._state))
-
-    def _confirm_deposit(self, entry: ProvenEntry) -> bool:
-        """Count one server's proof, and return whether the ledger has recently held its deposit.
-
-        A proof that a recovery has dropped still verifies. That of a recent deposit is new.
-        """
-        depositor = self._depositor
-        proven = verify_deposit_proof(self._manifest, entry, self._state.voter_index)
-        if depositor.proof is not None and depositor.proof.digest == proven.digest:
-            return True
-        is_new = depositor.is_own_deposit(proven.digest) and self._clock.is_recent(
-            self._deposited_at_s
-        )
-        if not is_new and not self._claims.confirm_proof(proven.digest, self.gateway_name):
-            return False
-        depositor.accept_proof(proven, self.get_cast_duration_s())
-        return True
 
     def _handle_roster(self, roster: frames.Roster) -> Step:
         attempt = self._get_attempt()
@@ -528,7 +418,7 @@ class Device:
             self._rng,
         )
         attempt.seat, attempt.encrypted_secrets = seat, b""
-        self._dealt_at_s = self.wall_clock()
+        self._tracker.dealt_at_s = self.wall_clock()
         self._claims.clear()  # An earlier refusal says nothing about this seat.
         return Step(encode(self._state), (encode(seat.deal),))
 
@@ -560,86 +450,9 @@ class Device:
         state.exposure_count += is_exposed
         state.attempt = None
         if not state.encrypted_choice:
-            return self._finish_cast("no_receipt")
+            return self._tracker.finish_cast("no_receipt")
         self._start_attempt()
         if may_be_gateway_fault(state.voter_index, entry):
             return Step(encode(state), retry_after_s=0.0)
         self.start_hello_timer(is_after_open=False)
         return Step(encode(state), (self.build_hello(self._response_time_ms),))
-
-    def _handle_refusal(self, frame: frames.Refused) -> Step:
-        if frame.reason is RefusalReason.CANCELLED:
-            verify_cancellation(self._manifest, frame.entry)
-            return self._refuse(frame.reason, Period.CLOSED)
-        verify_refusal(self._manifest, self._state, frame, self._closes_at_s)
-        if frame.reason is RefusalReason.CLOSED and self.has_sent_deposit:
-            return self._refuse_closed(frame.entry)
-        return self._refuse_if_confirmed(frame.reason)
-
-    def _refuse_closed(self, entry: ProvenEntry | None, period: Period | None = None) -> Step:
-        if self.has_sent_deposit and not is_final_close(entry):
-            return Step(retry_after_s=0.0)
-        return self._refuse_if_confirmed(RefusalReason.CLOSED, period)
-
-    def _refuse_if_confirmed(self, reason: RefusalReason, period: Period | None = None) -> Step:
-        if not self._confirm_refusal(reason):
-            return Step(retry_after_s=0.0)
-        return self._refuse(reason, period)
-
-    def _confirm_refusal(self, reason: RefusalReason) -> bool:
-        """Count one server's refusal, and return whether an honest server is among those."""
-        return self._claims.confirm_denial(reason, self.gateway_name) or (
-            reason is RefusalReason.NOT_OPEN and self.wall_clock() < self._manifest.opens_at_s
-        )
-
-    def _confirm_receipt(self, details: ReceiptDetails) -> bool:
-        """Count one server's receipt, and return whether the ledger has recently held its entry.
-
-        A receipt that a recovery has dropped still verifies. That of a recent deal is new.
-        """
-        attempt = self._state.attempt
-        seat = None if attempt is None else attempt.seat
-        is_recent = self._clock.is_recent(self._dealt_at_s)
-        if seat is not None and seat.cluster.cluster_id == details.cluster_id and is_recent:
-            return True
-        return self._claims.confirm_proof(details, self.gateway_name)
-
-    def _refuse(self, reason: RefusalReason, period: Period | None = None) -> Step:
-        self.status = BallotStatus(period, self._closes_at_s, refusal=reason)
-        if reason is RefusalReason.NOT_OPEN:
-            self._state.began_at_s = None
-        elif reason is RefusalReason.TOO_LATE:  # A slow clock must not admit the next cast.
-            self._state.began_at_s = max(self._clock.get_begin_time_s(), self._closes_at_s)
-        if self.is_casting:
-            return self._finish_cast(reason.value)
-        return Step(result=build_result(reason.value))
-
-    def _handle_receipt(self, receipt: Receipt, period: Period | None = None) -> Step:
-        state = self._state
-        if receipt.voter_index != state.voter_index:
-            raise VerificationError(
-                f"receipt is for voter {receipt.voter_index}, expected {state.voter_index}"
-            )
-        details = verify_receipt(self._manifest, receipt)
-        if not self._confirm_receipt(details):
-            return Step(retry_after_s=0.0, needs_agreement=True)
-        digest, self._receipt_at_s = details.commitment_digest, self.wall_clock()
-        is_from_this_cast = digest in state.cast_digests
-        state.erase_cast()
-        state.receipt, state.attempt, self.is_casting = receipt, None, False
-        state.receipt_code_digest = state.code_digest
-        state.cast_digests = (digest,) if is_from_this_cast else ()
-        self.status = BallotStatus(period, self._closes_at_s, receipt)
-        reason = "saved" if is_from_this_cast else "already_voted"
-        return Step(encode(state), result=build_result(reason, receipt))
-
-    def _finish_cast(self, reason: str) -> Step:
-        if self._state.receipt is None:
-            self._state.erase_cast()
-        if reason == RefusalReason.CLOSED.value:
-            # No seat can still be counted, but a recovery may reopen voting after its release.
-            is_seated = self._state.attempt is not None and self._state.attempt.seat is not None
-            self._state.exposure_count += is_seated
-            self._state.attempt = None
-        self.is_casting = False
-        return Step(encode(self._state), result=build_result(reason))

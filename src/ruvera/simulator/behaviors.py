@@ -8,7 +8,8 @@ from ruvera.crypto.ballot import PreparedBallot, SealedBallot
 from ruvera.crypto.commitments import Opening
 from ruvera.crypto.group import Point, decode_scalars, encode_scalars
 from ruvera.protocol import frames
-from ruvera.protocol.device import Device, Step
+from ruvera.protocol.device import Device
+from ruvera.protocol.device_step import Step
 from ruvera.protocol.shares import ShareExchange
 from ruvera.simulator.workload import Behavior
 

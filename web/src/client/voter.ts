@@ -7,13 +7,8 @@ import type { Answers } from "../election/question.ts";
 import { VerificationError } from "../errors.ts";
 import { ElectionContext } from "../protocol/context.ts";
 import { CAST_TIMEOUT_MS } from "../protocol/cast-clock.ts";
-import {
-  type CastResult,
-  type Confirmation,
-  Device,
-  type Stage,
-  type Step,
-} from "../protocol/device.ts";
+import { type Confirmation, Device } from "../protocol/device.ts";
+import type { CastResult, Stage, Step } from "../protocol/device-step.ts";
 import { DEFAULT_NEXT_FRAME_MS, encodeDeviceFrame, type WaitReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 import { CONNECT_ROUND_TRIP_COUNT, type Connection } from "./connection.ts";

@@ -7,14 +7,20 @@
  * withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
  */
 
-import { equalBytes } from "../bytes.ts";
-import type { ProvenDeposit } from "../election/deposit-proof.ts";
+import { bytesToHex, equalBytes } from "../bytes.ts";
+import type { ProvenEntry } from "../election/checkpoint.ts";
+import type { Credential } from "../election/credentials.ts";
+import { type ProvenDeposit, verifyDepositProof } from "../election/deposit-proof.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { computeDepositDigest } from "./deposit.ts";
-import type { Attempt, DeviceState } from "./device-state.ts";
+import { isRecent } from "./cast-clock.ts";
+import type { ElectionContext } from "./context.ts";
+import { computeDepositDigest, PreparedDeposit, upgradeDeposit } from "./deposit.ts";
+import { type Attempt, decryptSecrets, type DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
 import type { Deposit, DepositRequest, ServerFrame } from "./frames.ts";
+import { decodeRemainder } from "./join.ts";
 import { verifyReserveProof } from "./reserve-proof.ts";
+import type { ServerClaims } from "./server-claims.ts";
 
 /**
  * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
@@ -39,24 +45,94 @@ export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | n
 /** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
 const SMALL_ROLL_SIZE = 21;
 
-/** Returns whether a first deposit of `attempt` is exclusive, or throws VerificationError. */
-export async function isExclusiveDue(
-  manifest: Manifest,
-  state: DeviceState,
-  attempt: Attempt,
-  { isExclusive, reserveProof }: DepositRequest,
-): Promise<boolean> {
-  if (attempt.seat || attempt.join.header.exposureCount > 0) return false;
-  const isSmallRoll = manifest.rollSize <= SMALL_ROLL_SIZE;
-  if (isExclusive || state.is_exclusive || isSmallRoll || reserveProof.length === 0) return true;
-  await verifyReserveProof(manifest, reserveProof);
-  return false;
-}
+/** Updates each `state`, which the caller persists before it sends `state.deposit`. */
+export class Depositor {
+  proof: DepositProof | null = null;
+  /** From each Hello until its gateway proves a deposit. */
+  isProofDue = false;
+  prepared: PreparedDeposit | null = null;
+  #depositedAtMs = -Infinity;
 
-/** Returns whether `deposit` is a fallback of `attempt`, which could still deal. */
-export function canUpgrade(state: DeviceState, attempt: Attempt, deposit: Deposit): boolean {
-  const { signingKey } = deposit.public.join.header;
-  return canDeal(state) && !attempt.seat && equalBytes(signingKey, attempt.join.header.signingKey);
+  constructor(
+    private readonly manifest: Manifest,
+    private readonly credential: Credential,
+    private readonly claims: ServerClaims,
+  ) {}
+
+  /** Computes the part of the next deposit that needs no choice. */
+  prepareDeposit(election: ElectionContext): void {
+    this.prepared = new PreparedDeposit(election);
+  }
+
+  /** Returns whether a first deposit of `attempt` is exclusive, or throws VerificationError. */
+  async isExclusiveDue(
+    state: DeviceState,
+    attempt: Attempt,
+    { isExclusive, reserveProof }: DepositRequest,
+  ): Promise<boolean> {
+    if (attempt.seat || attempt.join.header.exposureCount > 0) return false;
+    const isSmallRoll = this.manifest.rollSize <= SMALL_ROLL_SIZE;
+    if (isExclusive || state.is_exclusive || isSmallRoll || reserveProof.length === 0) return true;
+    await verifyReserveProof(this.manifest, reserveProof);
+    return false;
+  }
+
+  /** Makes the cast's deposit from the undealt `attempt`. */
+  async storeDeposit(
+    election: ElectionContext,
+    state: DeviceState,
+    attempt: Attempt,
+    isExclusive: boolean,
+  ): Promise<void> {
+    const secrets = await decryptSecrets(this.credential, attempt.encryptedSecrets);
+    const prepared = this.prepared ?? new PreparedDeposit(election);
+    this.prepared = null;
+    const remainder = decodeRemainder(election, secrets);
+    state.deposit = await prepared.createDeposit(attempt, remainder, isExclusive);
+    state.deposit_count += 1;
+    state.is_exclusive ||= isExclusive;
+    this.#depositedAtMs = Date.now();
+    this.claims.clear(); // An earlier refusal says nothing about this deposit.
+  }
+
+  /** Makes the stored `deposit` exclusive if it is a fallback of `attempt`, which could still deal. */
+  async upgradeFallback(state: DeviceState, attempt: Attempt, deposit: Deposit): Promise<void> {
+    const { signingKey } = deposit.public.join.header;
+    const isUndealt = canDeal(state) && !attempt.seat;
+    if (!isUndealt || !equalBytes(signingKey, attempt.join.header.signingKey)) return;
+    state.deposit = await upgradeDeposit(this.manifest.digest, deposit, attempt.signingSeed);
+    state.is_exclusive = true;
+    this.#depositedAtMs = Date.now();
+  }
+
+  /**
+   * Counts one server's proof. Returns null unless the ledger has recently held its deposit.
+   *
+   * A proof that a recovery has dropped still verifies. That of a recent deposit is new.
+   */
+  async confirmEntry(
+    state: DeviceState,
+    entry: ProvenEntry,
+    serverName: string,
+  ): Promise<DepositProof | null> {
+    const { manifest, proof } = this;
+    const proven = await verifyDepositProof(manifest, entry, this.credential.voterIndex);
+    const { digest } = proven;
+    if (proof && equalBytes(proof.digest, digest)) return proof;
+    const isOwn = isOwnDeposit(state, digest);
+    const isNew = isOwn && isRecent(this.#depositedAtMs);
+    if (!isNew && !this.claims.confirmProof(bytesToHex(digest), serverName)) return null;
+    return (this.proof = { digest, isSoleBallot: isOwn && !hasOtherBallot(state, proven) });
+  }
+
+  /** Forgets `proof` if `frame` shows that its gateway lacks the deposit. */
+  withdrawDeniedProof(frame: ServerFrame): void {
+    if (!this.proof || !isDepositDenial(frame, this.isProofDue)) return;
+    // One server suffices, since the member only stays until f + 1 prove it again.
+    this.claims.discardClaim(bytesToHex(this.proof.digest));
+    this.proof = null;
+    this.#depositedAtMs = -Infinity;
+  }
 }
 
 /** Returns whether `digest` is that of this cast's deposit. */
@@ -69,18 +145,12 @@ export function isOwnDeposit(
   );
 }
 
-/** The caller has established that the ledger recently held `proven`. */
-export function createDepositProof(state: DeviceState, proven: ProvenDeposit): DepositProof {
-  const { digest } = proven;
-  return { digest, isSoleBallot: isOwnDeposit(state, digest) && !hasOtherBallot(state, proven) };
-}
-
 /**
  * Returns whether a gateway that has the voter's deposit would not have sent `frame`.
  *
  * `isProofDue` holds from each Hello until its gateway proves a deposit.
  */
-export function isDepositDenial(frame: ServerFrame, isProofDue: boolean): boolean {
+function isDepositDenial(frame: ServerFrame, isProofDue: boolean): boolean {
   if (frame.tag === "welcome") return !frame.depositEntry && !frame.receipt;
   if (frame.tag === "waiting") return isProofDue && ["lobby", "cluster"].includes(frame.reason);
   return frame.tag === "deposit_request" || frame.tag === "refused";

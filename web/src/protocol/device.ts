@@ -1,6 +1,6 @@
 /** The state machine of a voter's device: a port of `ruvera.protocol.device`. */
 
-import { bytesToHex, EMPTY_BYTES, equalBytes } from "../bytes.ts";
+import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
@@ -8,28 +8,18 @@ import { signMessage } from "../crypto/signing.ts";
 import { encodeAnswers } from "../election/ballot-layout.ts";
 import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
-import { verifyDepositProof } from "../election/deposit-proof.ts";
-import type { Manifest, Server } from "../election/manifest.ts";
+import type { Manifest } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
-import {
-  type Receipt,
-  type ReceiptDetails,
-  verifyElectionKey,
-  verifyVoterReceipt,
-} from "../election/receipt.ts";
+import { type Receipt, verifyVoterReceipt } from "../election/receipt.ts";
 import { VerificationError } from "../errors.ts";
 import { CAST_TIMEOUT_MS, CastClock, isRecent } from "./cast-clock.ts";
-import { ElectionContext } from "./context.ts";
+import type { ElectionContext } from "./context.ts";
 import { declineRoster } from "./decline.ts";
-import { PreparedDeposit, upgradeDeposit } from "./deposit.ts";
 import {
   canDeal,
-  canUpgrade,
-  createDepositProof,
+  Depositor,
   type DepositProof,
   getDepositKind,
-  isDepositDenial,
-  isExclusiveDue,
   isOwnDeposit,
 } from "./depositor.ts";
 import {
@@ -43,6 +33,7 @@ import {
   loadDeviceState,
   type Seat,
 } from "./device-state.ts";
+import type { FinalStep, Stage, Step } from "./device-step.ts";
 import { computeCommitmentDigest, computeGatewayDigest } from "./digests.ts";
 import { isExposedBy, mayBeGatewayFault } from "./exclusion.ts";
 import {
@@ -52,60 +43,19 @@ import {
   type DepositRequest,
   type DeviceFrame,
   type Excluded,
-  type Period,
   PROTOCOL_VERSION,
-  type RefusalReason,
-  type Refused,
   type Roster,
-  type WaitReason,
   type Welcome,
 } from "./frames.ts";
-import {
-  createAttempt,
-  decodeRemainder,
-  type PreparedJoin,
-  prepareJoin,
-  replaceExchangeKey,
-} from "./join.ts";
+import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
 import { deriveCluster } from "./roster.ts";
-import { ServerClaims, verifyRefusal } from "./server-claims.ts";
-import {
-  type BallotStatus,
-  isFinalClose,
-  verifyCancellation,
-  verifyPeriod,
-  verifyWelcome,
-} from "./welcome.ts";
+import { ServerClaims } from "./server-claims.ts";
+import { StatusTracker } from "./status-tracker.ts";
+import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
-
-export type Stage = "idle" | "joined" | "dealt" | "confirmed" | "released" | "saved";
-export type FailureReason = RefusalReason | "no_receipt" | "deposited";
-export type CastResult =
-  | { reason: "saved" | "already_voted"; receipt: Receipt; details: ReceiptDetails }
-  | { reason: FailureReason };
-
-/**
- * The driver's next actions, in order: persist `state`, send `frame`, report `result`.
- *
- * With `retryAfterMs` the driver disconnects and tries another server after that delay. It also
- * fails over if no frame arrives within `nextFrameMs` plus the round trip. `isFinalStatus` ends a
- * connection without a cast. With `needsAgreement` the driver first passes other servers' answers
- * to an Open to `handleLookUp`.
- */
-export interface Step {
-  state?: Uint8Array;
-  frame?: DeviceFrame | null;
-  result?: CastResult;
-  retryAfterMs?: number;
-  nextServer?: Server | undefined;
-  nextFrameMs?: number;
-  waitReason?: WaitReason;
-  isFinalStatus?: boolean;
-  needsAgreement?: boolean;
-}
 
 /** The click that confirmed a choice. `timeMs` is on the clock of `performance.now`. */
 export interface Confirmation {
@@ -113,50 +63,69 @@ export interface Confirmation {
   timeMs: number;
 }
 
-interface FinalStep extends Step {
-  result: CastResult;
-}
-
 /**
  * One voter on one device. Calls must not overlap. Every method that a server's data reaches may
  * throw VerificationError, after which the driver connects to another server.
  */
 export class Device {
-  /** What the gateways have said since `open`. */
-  status: BallotStatus | null = null;
-  /** Whether `cast` or `resume` was called since `open`. Only then does a frame change the state. */
-  isActive = false;
-  /** The driver sets this to the name of the server whose frames it passes. */
-  gatewayName = "";
   /** The driver sets this once the count is final. No cast then waits for its deadline. */
   isCountFinal = false;
-  /** The voter's deposit, if it was proven since `open` or `cast`, and not withdrawn. */
-  depositProof: DepositProof | null = null;
   readonly #claims: ServerClaims;
+  readonly #depositor: Depositor;
+  readonly #tracker: StatusTracker;
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
-  #state: DeviceState;
-  #clock: CastClock;
-  #closesAtS: number;
-  #slotValues: number[] | null = null;
   #preparedJoin: PreparedJoin | null = null;
-  #preparedDeposit: PreparedDeposit | null = null;
-  #isProofDue = false;
   #responseTimeMs = 0;
-  #dealtAtMs = -Infinity;
-  #depositedAtMs = -Infinity;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
 
   constructor(
     private readonly manifest: Manifest,
     readonly credential: Credential,
-    private election: ElectionContext | null = null,
+    election: ElectionContext | null = null,
   ) {
-    this.#state = createDeviceState(manifest.digest, credential.voterIndex);
-    this.#clock = new CastClock(this.#state);
     this.#claims = new ServerClaims(manifest);
-    this.#closesAtS = manifest.closesAtS;
+    this.#depositor = new Depositor(manifest, credential, this.#claims);
+    this.#tracker = new StatusTracker(
+      manifest,
+      credential,
+      election,
+      this.#claims,
+      this.#depositor,
+    );
     if (election) this.#pendingGenerators.push(election.electionKey);
+  }
+
+  /** The driver sets this to the name of the server whose frames it passes. */
+  set gatewayName(name: string) {
+    this.#tracker.gatewayName = name;
+  }
+
+  get gatewayName(): string {
+    return this.#tracker.gatewayName;
+  }
+
+  /** What the gateways have said since `open`. */
+  get status(): BallotStatus | null {
+    return this.#tracker.status;
+  }
+
+  /** Whether `cast` or `resume` was called since `open`. Only then does a frame change the state. */
+  get isActive(): boolean {
+    return this.#tracker.isActive;
+  }
+
+  /** The voter's deposit, if it was proven since `open` or `cast`, and not withdrawn. */
+  get depositProof(): DepositProof | null {
+    return this.#depositor.proof;
+  }
+
+  get #state(): DeviceState {
+    return this.#tracker.state;
+  }
+
+  get #election(): ElectionContext | null {
+    return this.#tracker.election;
   }
 
   get stage(): Stage {
@@ -178,7 +147,7 @@ export class Device {
 
   /** Whether a cast has a join to send. Until then, a connection begins with `buildOpen`. */
   get canBuildHello(): boolean {
-    return this.isActive && this.#state.attempt !== null && this.election !== null;
+    return this.isActive && this.#state.attempt !== null && this.#election !== null;
   }
 
   /** How long the part of the next join took that is already computed. */
@@ -197,17 +166,19 @@ export class Device {
 
   /** Returns the time since the cast, across reloads, from 0 to CAST_TIMEOUT_MS. */
   getCastDurationMs(): number {
-    return this.isCasting && this.isCountFinal ? CAST_TIMEOUT_MS : this.#clock.getCastDurationMs();
+    return this.isCasting && this.isCountFinal
+      ? CAST_TIMEOUT_MS
+      : this.#tracker.clock.getCastDurationMs();
   }
 
   /** Returns how long a deposit can still be recorded, by this device's clock. */
   getTimeUntilGraceEndMs(): number {
-    return 1000 * (this.#closesAtS + this.manifest.graceS) - Date.now();
+    return 1000 * (this.#tracker.closesAtS + this.manifest.graceS) - Date.now();
   }
 
   /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */
   hasBegunInTime(): boolean {
-    return this.#clock.hasBegunInTime(this.#closesAtS);
+    return this.#tracker.clock.hasBegunInTime(this.#tracker.closesAtS);
   }
 
   /** Replaces the state, which another tab may have changed, and records when the voter began. */
@@ -228,9 +199,9 @@ export class Device {
       state.receipt = null;
       state.exposure_count += 1;
     }
-    this.#clock = new CastClock(state);
-    this.#state = state;
-    this.#slotValues = null;
+    this.#tracker.clock = new CastClock(state);
+    this.#tracker.state = state;
+    this.#tracker.slotValues = null;
     return { state: encodeDeviceState(state) };
   }
 
@@ -241,8 +212,8 @@ export class Device {
 
   /** Forgets what earlier gateways said. A stored cast is suspended until `resume`. */
   open(): void {
-    this.status = this.depositProof = null;
-    this.isActive = false;
+    this.#tracker.status = this.#depositor.proof = null;
+    this.#tracker.isActive = false;
     this.#claims.clear();
   }
 
@@ -251,12 +222,12 @@ export class Device {
     const generator = this.#pendingGenerators.shift();
     if (generator) {
       getWindowTable(generator);
-    } else if (this.election && !this.#preparedJoin && !this.#state.attempt) {
-      this.#preparedJoin = await prepareJoin(this.election, this.credential.voterIndex);
-    } else if (this.election && !this.#preparedDeposit && !this.#state.deposit) {
-      this.#preparedDeposit = new PreparedDeposit(this.election);
+    } else if (this.#election && !this.#preparedJoin && !this.#state.attempt) {
+      this.#preparedJoin = await prepareJoin(this.#election, this.credential.voterIndex);
+    } else if (this.#election && !this.#depositor.prepared && !this.#state.deposit) {
+      this.#depositor.prepareDeposit(this.#election);
     } else {
-      return this.election?.precomputeCoefficient() ?? false;
+      return this.#election?.precomputeCoefficient() ?? false;
     }
     return true;
   }
@@ -266,14 +237,15 @@ export class Device {
     const slotValues = encodeAnswers(this.manifest.questions, answers);
     const state = this.#state;
     eraseCast(state);
-    this.depositProof = null;
+    this.#depositor.proof = null;
     state.cast_id = confirmation?.castId ?? null;
     if (state.receipt) return this.handleReceipt(state.receipt);
-    if (!this.election && this.status?.refusal) return this.#finishCast(this.status.refusal);
-    this.#slotValues = slotValues;
-    this.isActive = true;
+    if (!this.#election && this.status?.refusal)
+      return this.#tracker.finishCast(this.status.refusal);
+    this.#tracker.slotValues = slotValues;
+    this.#tracker.isActive = true;
     this.#claims.clear(); // An earlier refusal may no longer hold.
-    this.#clock.startCast(confirmation?.timeMs ?? performance.now());
+    this.#tracker.clock.startCast(confirmation?.timeMs ?? performance.now());
     // Only a Welcome can show whether a voter who began after the closing time is too late.
     if (this.hasBegunInTime()) await this.#startAttempt();
     return { state: encodeDeviceState(state) };
@@ -281,7 +253,7 @@ export class Device {
 
   /** Continues the stored cast. One that has no join yet has lost its choice. */
   resume(): Step {
-    this.isActive = true;
+    this.#tracker.isActive = true;
     return this.#state.attempt ? {} : this.giveUp();
   }
 
@@ -294,20 +266,20 @@ export class Device {
       manifestDigest: this.manifest.digest,
       voterIndex,
       voterKey: signingKey.publicKey,
-      hasElectionKey: this.election !== null,
+      hasElectionKey: this.#election !== null,
     };
   }
 
   /** Returns the frame that starts the attempt on a connection. */
   async buildHello(responseTimeMs: number): Promise<DeviceFrame> {
     this.#responseTimeMs = responseTimeMs;
-    this.#isProofDue = true;
+    this.#depositor.isProofDue = true;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
     const signingKey = await importKeyPair("Ed25519", attempt.signingSeed);
     const gatewayDigest = computeGatewayDigest(this.manifest.digest, this.gatewayName);
     const earlierWaitMs = this.getCastDurationMs();
-    const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#dealtAtMs, 0));
+    const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#tracker.dealtAtMs, 0));
     return {
       tag: "hello",
       version: PROTOCOL_VERSION,
@@ -332,19 +304,14 @@ export class Device {
   /** Processes one frame from the gateway. */
   async handleFrame(data: Uint8Array): Promise<Step> {
     const frame = decodeServerFrame(data);
-    if (this.depositProof && isDepositDenial(frame, this.#isProofDue)) {
-      // One server suffices, since the member only stays until f + 1 prove it again.
-      this.#claims.discardClaim(bytesToHex(this.depositProof.digest));
-      this.depositProof = null;
-      this.#depositedAtMs = -Infinity;
-    }
+    this.#depositor.withdrawDeniedProof(frame);
     switch (frame.tag) {
       case "welcome":
         return this.#handleWelcome(frame);
       case "counted":
-        return this.#acceptReceipt(frame.receipt, null);
+        return this.#tracker.acceptReceipt(frame.receipt, null);
       case "waiting":
-        if (this.#isOpeningOverdue()) return { retryAfterMs: 0 };
+        if (this.#tracker.isOpeningOverdue()) return { retryAfterMs: 0 };
         this.#defaultNextFrameMs = frame.defaultNextFrameMs;
         return {
           ...this.updateCastTime(),
@@ -358,28 +325,28 @@ export class Device {
           nextServer: this.manifest.servers[frame.serverIndex ?? -1],
         };
       case "refused":
-        return this.#handleRefusal(frame);
+        return this.#tracker.handleRefusal(frame);
     }
     const { attempt } = this.#state;
-    if (!this.isActive || !attempt || !this.election) {
+    if (!this.isActive || !attempt || !this.#election) {
       throw new VerificationError("the server sent a cluster's frame before the device's join");
     }
     let step: Step;
     if (frame.tag === "deposit_request") {
-      step = await this.#sendDeposit(this.election, attempt, frame);
+      step = await this.#sendDeposit(this.#election, attempt, frame);
     } else if (frame.tag === "deposited") {
       step = await this.#handleDepositEntry(attempt, frame.entry);
     } else if (!canDeal(this.#state)) {
       step = {}; // An honest lobby may have seated the join before its deposit.
     } else if (frame.tag === "roster") {
-      step = await this.#handleRoster(this.election, attempt, frame);
+      step = await this.#handleRoster(this.#election, attempt, frame);
     } else if (frame.tag === "decline_request") {
       step = {
         state: encodeDeviceState(this.#state),
         frame: await declineRoster(this.manifest.digest, attempt, frame.keys),
       };
     } else {
-      step = await this.#handleRequest(this.election, attempt, frame);
+      step = await this.#handleRequest(this.#election, attempt, frame);
     }
     return { ...step, nextFrameMs: this.#defaultNextFrameMs };
   }
@@ -390,18 +357,13 @@ export class Device {
    * Once `depositProof` changes, the driver passes its gateway's frame to `handleFrame` again.
    */
   async handleLookUp(data: Uint8Array): Promise<Step> {
-    const frame = decodeServerFrame(data);
-    if (frame.tag !== "welcome" || !frame.voterKey) return {};
-    if (!equalBytes(frame.voterKey, this.credential.signingKey.publicKey)) return {};
-    if (frame.receipt) return this.#acceptReceipt(frame.receipt, frame.period);
-    if (frame.depositEntry) await this.#confirmDeposit(frame.depositEntry);
-    return {};
+    return this.#tracker.handleLookUp(decodeServerFrame(data));
   }
 
   /** Verifies and stores `receipt`, and erases the choice and every secret of the attempt. */
   async handleReceipt(receipt: Receipt): Promise<FinalStep> {
     const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
-    return this.#storeReceipt(receipt, details);
+    return this.#tracker.storeReceipt(receipt, details);
   }
 
   /**
@@ -430,76 +392,24 @@ export class Device {
 
   /** Ends the cast at the client's own deadline. */
   giveUp(): FinalStep {
-    return this.#finishCast(this.depositProof ? "deposited" : "no_receipt");
-  }
-
-  /** Returns whether the gateway may be withholding the Welcome that opens the ballot. */
-  #isOpeningOverdue(): boolean {
-    const isRefused = this.status?.refusal === "not_open";
-    return isRefused && !this.isActive && Date.now() >= 1000 * this.manifest.opensAtS;
-  }
-
-  #isFromThisCast(commitmentDigest: Uint8Array): boolean {
-    return this.#state.cast_digests.some((digest) => equalBytes(digest, commitmentDigest));
-  }
-
-  #setStatus(period: Period | null, fields?: Partial<BallotStatus>): void {
-    this.status = { period, closesAtS: this.#closesAtS, receipt: null, refusal: null, ...fields };
+    return this.#tracker.finishCast(this.depositProof ? "deposited" : "no_receipt");
   }
 
   /** Returns the state to persist if the wall clock has stepped during the cast. */
   updateCastTime(): Step {
-    const hasStepped = this.isActive && !this.hasCastExpired && this.#clock.correctCastTime();
+    const hasStepped =
+      this.isActive && !this.hasCastExpired && this.#tracker.clock.correctCastTime();
     return hasStepped ? { state: encodeDeviceState(this.#state) } : {};
   }
 
   async #handleWelcome(welcome: Welcome): Promise<Step> {
-    const { manifest, credential } = this;
-    const { period, voterKey, receipt, openingEntry, nextFrameMs } = welcome;
-    const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
-    if (closesAtS < this.#closesAtS && !this.isActive) {
-      // A recovery can drop an extension, but a server can also omit it.
-      if (!this.#claims.confirmDenial(closesAtS, this.gatewayName)) return { retryAfterMs: 0 };
-      this.#claims.discardClaim(closesAtS);
-      this.#closesAtS = closesAtS;
-    }
-    this.#closesAtS = Math.max(this.#closesAtS, closesAtS);
+    const { nextFrameMs } = welcome;
+    const previousElection = this.#election;
     this.#busyNextFrameMs = welcome.busyNextFrameMs;
-    const isOwnKey = voterKey !== null && equalBytes(voterKey, credential.signingKey.publicKey);
-    if (receipt && isOwnKey) return this.#acceptReceipt(receipt, period);
-    const depositEntry = isOwnKey ? welcome.depositEntry : null;
-    if (depositEntry && !(await this.#confirmDeposit(depositEntry))) {
-      return { retryAfterMs: 0, needsAgreement: true };
-    }
-    if (!this.election && openingEntry) {
-      this.election = new ElectionContext(
-        manifest,
-        await verifyElectionKey(manifest, openingEntry),
-      );
-      this.#pendingGenerators.push(this.election.electionKey);
-    }
-    let refusal: RefusalReason | null = null;
-    // A join may already hold a seat, so only the answer to its Hello can end it.
-    if (!this.#state.attempt || !this.isActive) {
-      const provenPeriod = await verifyPeriod(manifest, welcome.graceEntry, this.#closesAtS);
-      if (!isOwnKey) return this.#refuseIfConfirmed("wrong_code", period);
-      // One server may omit the voter's receipt, or the extension that superseded the grace.
-      if (provenPeriod === "closed" && (!depositEntry || isFinalClose(welcome.graceEntry))) {
-        return this.#refuseClosed(welcome.graceEntry, period);
-      }
-      if (provenPeriod === "grace" && this.#clock.hasBegunLate(welcome, this.#closesAtS)) {
-        return this.#refuseIfConfirmed("too_late", period);
-      }
-    }
-    if (!this.#state.attempt && period === "before_opening") {
-      refusal = "not_open";
-      if (!this.#confirmRefusal(refusal)) return { retryAfterMs: 0 };
-      if (this.isActive) return this.#refuse(refusal, period);
-      this.#state.began_at_s = null;
-    }
-    if (!this.election && !refusal) return { retryAfterMs: 0 };
-    this.#setStatus(period, { refusal });
-    this.#state.began_in_time ||= period !== "before_opening";
+    const step = await this.#tracker.handleWelcome(welcome);
+    const { election } = this.#tracker;
+    if (election && !previousElection) this.#pendingGenerators.push(election.electionKey);
+    if (step) return step;
     if (!this.isActive || this.#state.attempt) return { nextFrameMs };
     await this.#startAttempt();
     return { state: encodeDeviceState(this.#state), nextFrameMs };
@@ -507,17 +417,23 @@ export class Device {
 
   /** Creates a join if there is none, and the election key and the choice are known. */
   async #startAttempt(): Promise<void> {
-    if (this.election) this.#state.attempt ??= await this.#createAttempt(this.election);
+    if (this.#election) this.#state.attempt ??= await this.#createAttempt(this.#election);
   }
 
   /** Returns a new join, or null if the choice is not known. */
   async #createAttempt(election: ElectionContext): Promise<Attempt | null> {
     const { manifest, credential } = this;
     const state = this.#state;
-    if (this.#slotValues === null) return null;
+    if (this.#tracker.slotValues === null) return null;
     const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
     this.#preparedJoin = null;
-    const attempt = await createAttempt(manifest, credential, state, prepared, this.#slotValues);
+    const attempt = await createAttempt(
+      manifest,
+      credential,
+      state,
+      prepared,
+      this.#tracker.slotValues,
+    );
     state.attempt_count += 1;
     state.cast_digests.push(computeCommitmentDigest(attempt.join.ballot));
     return attempt;
@@ -530,56 +446,27 @@ export class Device {
   ): Promise<Step> {
     const state = this.#state;
     if (!state.deposit) {
+      const isExclusive = await this.#depositor.isExclusiveDue(state, attempt, request);
       // The deal has erased the remainder of its join, which may also have an earlier choice.
       const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
       if (!undealt) return {};
-      const isExclusive = await isExclusiveDue(this.manifest, state, attempt, request);
-      const secrets = await decryptSecrets(this.credential, undealt.encryptedSecrets);
-      const prepared = this.#preparedDeposit ?? new PreparedDeposit(election);
-      this.#preparedDeposit = null;
-      const remainder = decodeRemainder(election, secrets);
-      state.deposit = await prepared.createDeposit(undealt, remainder, isExclusive);
-      state.deposit_count += 1;
-      state.is_exclusive ||= isExclusive;
-      this.#depositedAtMs = Date.now();
-      this.#claims.clear(); // An earlier refusal says nothing about this deposit.
-    } else if (request.isExclusive && canUpgrade(state, attempt, state.deposit)) {
-      state.deposit = await upgradeDeposit(
-        this.manifest.digest,
-        state.deposit,
-        attempt.signingSeed,
-      );
-      state.is_exclusive = true;
-      this.#depositedAtMs = Date.now();
+      await this.#depositor.storeDeposit(election, state, undealt, isExclusive);
+    } else if (request.isExclusive) {
+      await this.#depositor.upgradeFallback(state, attempt, state.deposit);
     }
     return { state: encodeDeviceState(state), frame: state.deposit };
   }
 
   async #handleDepositEntry(attempt: Attempt, entry: ProvenEntry): Promise<Step> {
-    this.#isProofDue = false;
-    const proof = await this.#confirmDeposit(entry);
+    this.#depositor.isProofDue = false;
+    const proof = await this.#depositor.confirmEntry(this.#state, entry, this.gatewayName);
     if (!proof) return { retryAfterMs: 0, needsAgreement: true };
     if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.#state)) {
       // Only the proven deposit can count the choice, and the member may leave.
-      this.#slotValues = null;
+      this.#tracker.slotValues = null;
       attempt.encryptedSecrets = EMPTY_BYTES;
     }
     return { state: encodeDeviceState(this.#state) };
-  }
-
-  /**
-   * Counts one server's proof. Returns null unless the ledger has recently held its deposit.
-   *
-   * A proof that a recovery has dropped still verifies. That of a recent deposit is new.
-   */
-  async #confirmDeposit(entry: ProvenEntry): Promise<DepositProof | null> {
-    const { manifest, depositProof } = this;
-    const proven = await verifyDepositProof(manifest, entry, this.credential.voterIndex);
-    if (depositProof && equalBytes(depositProof.digest, proven.digest)) return depositProof;
-    const isNew = isOwnDeposit(this.#state, proven.digest) && isRecent(this.#depositedAtMs);
-    if (!isNew && !this.#claims.confirmProof(bytesToHex(proven.digest), this.gatewayName))
-      return null;
-    return (this.depositProof = createDepositProof(this.#state, proven));
   }
 
   async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {
@@ -593,7 +480,7 @@ export class Device {
     const secrets = await decryptSecrets(this.credential, attempt.encryptedSecrets);
     attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
     attempt.encryptedSecrets = EMPTY_BYTES;
-    this.#dealtAtMs = Date.now();
+    this.#tracker.dealtAtMs = Date.now();
     this.#claims.clear(); // An earlier refusal says nothing about this seat.
     return { state: encodeDeviceState(this.#state), frame: attempt.seat.deal };
   }
@@ -619,97 +506,12 @@ export class Device {
     const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
     state.exposure_count += Number(isExposed);
     state.attempt = null;
-    if (this.#slotValues === null) return this.#finishCast("no_receipt");
+    if (this.#tracker.slotValues === null) return this.#tracker.finishCast("no_receipt");
     await this.#startAttempt();
     if (mayBeGatewayFault(state.voter_index, entry)) {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
     }
     this.startHelloTimer(false);
     return { state: encodeDeviceState(state), frame: await this.buildHello(this.#responseTimeMs) };
-  }
-
-  async #handleRefusal(frame: Refused): Promise<Step> {
-    const { reason, entry } = frame;
-    if (reason === "cancelled") {
-      await verifyCancellation(this.manifest, entry);
-      return this.#refuse(reason, "closed");
-    }
-    await verifyRefusal(this.manifest, this.#state, frame, this.#closesAtS);
-    const hasSentDeposit = this.#state.deposit_count > 0;
-    if (reason === "closed" && hasSentDeposit) return this.#refuseClosed(entry, null);
-    return this.#refuseIfConfirmed(reason, null);
-  }
-
-  /** A deposit of any cast may be counted until the election closes. */
-  #refuseClosed(entry: ProvenEntry | null, period: Period | null): Step {
-    if (this.#state.deposit_count > 0 && !isFinalClose(entry)) return { retryAfterMs: 0 };
-    return this.#refuseIfConfirmed("closed", period);
-  }
-
-  #refuseIfConfirmed(reason: RefusalReason, period: Period | null): Step {
-    return this.#confirmRefusal(reason) ? this.#refuse(reason, period) : { retryAfterMs: 0 };
-  }
-
-  /** Counts one server's refusal, and returns whether an honest server is among those. */
-  #confirmRefusal(reason: RefusalReason): boolean {
-    return (
-      this.#claims.confirmDenial(reason, this.gatewayName) ||
-      (reason === "not_open" && Date.now() < 1000 * this.manifest.opensAtS)
-    );
-  }
-
-  /**
-   * Counts one server's receipt, and returns whether the ledger has recently held its entry.
-   *
-   * A receipt that a recovery has dropped still verifies. That of a recent deal is new.
-   */
-  #confirmReceipt({ clusterId, ledgerIndex }: ReceiptDetails): boolean {
-    const seat = this.#state.attempt?.seat;
-    if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent(this.#dealtAtMs))
-      return true;
-    const claim = `${ledgerIndex}/${bytesToHex(clusterId)}`;
-    return this.#claims.confirmProof(claim, this.gatewayName);
-  }
-
-  #refuse(refusal: RefusalReason, period: Period | null): Step {
-    this.#setStatus(period, { refusal });
-    if (refusal === "not_open") this.#state.began_at_s = null;
-    // A slow clock must not admit the next cast.
-    if (refusal === "too_late") {
-      this.#state.began_at_s = Math.max(this.#clock.getBeginTimeS(), this.#closesAtS);
-    }
-    return this.isActive ? this.#finishCast(refusal) : { isFinalStatus: true };
-  }
-
-  async #acceptReceipt(receipt: Receipt, period: Period | null): Promise<Step> {
-    const details = await verifyVoterReceipt(this.manifest, receipt, this.credential.voterIndex);
-    if (!this.#confirmReceipt(details)) return { retryAfterMs: 0, needsAgreement: true };
-    if (this.isActive) return this.#storeReceipt(receipt, details);
-    this.#setStatus(period, { receipt });
-    return { isFinalStatus: true };
-  }
-
-  #storeReceipt(receipt: Receipt, details: ReceiptDetails): FinalStep {
-    const state = this.#state;
-    const isFromThisCast = this.#isFromThisCast(details.commitmentDigest);
-    state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
-    if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
-    state.receipt = receipt;
-    state.attempt = state.deposit = state.cast_at_s = this.#slotValues = null;
-    this.isActive = false;
-    const reason = isFromThisCast ? "saved" : "already_voted";
-    return { state: encodeDeviceState(state), result: { reason, receipt, details } };
-  }
-
-  #finishCast(reason: FailureReason): FinalStep {
-    this.#slotValues = null;
-    this.isActive = false;
-    eraseCast(this.#state);
-    if (reason === "closed") {
-      // No seat can still be counted, but a recovery may reopen voting after its release.
-      if (this.#state.attempt?.seat) this.#state.exposure_count += 1;
-      this.#state.attempt = null;
-    }
-    return { state: encodeDeviceState(this.#state), result: { reason } };
   }
 }

@@ -1,6 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import type { CastProgress } from "../client/voter.ts";
-import type { Stage } from "../protocol/device.ts";
+import type { Stage } from "../protocol/device-step.ts";
 import { Notice } from "../ui/layout.tsx";
 import { translate } from "../ui/translation.ts";
 import { useUnloadConfirmation, useWakeLock } from "./cast-hooks.ts";

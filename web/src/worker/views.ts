@@ -5,7 +5,7 @@ import { StorageError } from "../client/row-log.ts";
 import type { CastProgress } from "../client/voter.ts";
 import { type CodeDefect, InvalidCodeError } from "../election/credentials.ts";
 import { encodeReceipt, type Receipt, type ReceiptDetails } from "../election/receipt.ts";
-import type { CastResult, FailureReason } from "../protocol/device.ts";
+import type { CastResult, FailureReason } from "../protocol/device-step.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
 

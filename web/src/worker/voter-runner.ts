@@ -12,7 +12,7 @@ import type { Answers } from "../election/question.ts";
 import type { Receipt } from "../election/receipt.ts";
 import { decodeDeviceState } from "../protocol/device-state.ts";
 import { CAST_TIMEOUT_MS } from "../protocol/cast-clock.ts";
-import type { CastResult } from "../protocol/device.ts";
+import type { CastResult } from "../protocol/device-step.ts";
 import { describeResult, type SessionView } from "./views.ts";
 
 // A running tab has its outcome by then. With the last look-up, this stays under 5 minutes.

@@ -7,7 +7,8 @@ import { parseCode } from "../../src/election/credentials.ts";
 import { Manifest } from "../../src/election/manifest.ts";
 import { VerificationError } from "../../src/errors.ts";
 import { ElectionContext } from "../../src/protocol/context.ts";
-import { Device, type Step } from "../../src/protocol/device.ts";
+import { Device } from "../../src/protocol/device.ts";
+import type { Step } from "../../src/protocol/device-step.ts";
 import { encodeDeviceFrame } from "../../src/protocol/frames.ts";
 
 type Request = { id: string } & (

@@ -69,7 +69,8 @@ async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[
 }
 
 async function requestDeposit(device: Device, isExclusive = true) {
-  const { state, frame } = await device.handleFrame(encode(["deposit_request", isExclusive]));
+  const request = ["deposit_request", isExclusive, base64.decode(vectors.deposits.reserveProof)];
+  const { state, frame } = await device.handleFrame(encode(request));
   if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
   return { state, deposit: frame };
 }
