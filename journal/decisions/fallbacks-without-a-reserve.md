@@ -5,7 +5,7 @@
 | Case | Result | Status |
 | --- | --- | --- |
 | Honest servers: a recovery drops the reserve, and 11 connected devices repeat their fallbacks | 0 of 11 counted | Fixed: 11 of 11 |
-| A malicious gateway requests only fallbacks (K294) | 0 of 12 counted | Open |
+| A malicious gateway requests only fallbacks (K294) | 0 of 12 counted | Fixed by [the reserve proof](#the-reserve-proof): 12 of 12 |
 
 The first guess was that both have one cause, and so one fix. In the first case the device is connected and the ledger lacks its deposit.
 In the second the ledger has the deposit, the member has left, and the gateway does not cooperate.
@@ -35,9 +35,9 @@ The simulator's monitor still forbids two deposits with one join, key or polynom
 
 ## Options for the malicious gateway
 
-None was built or modelled, since each fails on the same counterexample. **A gateway can make a device deal without any ledger entry.** It sends a roster of
+Only the last was built or modelled, since the others fail on the same counterexample. **A gateway can make a device deal without any ledger entry.** It sends a roster of
 ten joins, taken from its own devices or from recorded deposits. The device then counts its seat as an exposure, and may make only a fallback.
-This also bypasses the special case for rolls of up to 21, which was thought to be complete. `tests/protocol/test_depositor.py` has that expected failure.
+This also bypasses the special case for rolls of up to 21, which was thought to be complete.
 
 | Option | Gain | Why not |
 | --- | --- | --- |
@@ -46,7 +46,35 @@ This also bypasses the special case for rolls of up to 21, which was thought to 
 | A request for a fallback carries a proof of the reserve | Replaces the special case, and would pass `test_fallback_requests.py` | It protects only until the gateway knows ten joins. It needs a new verdict field, and a proof stays valid after its reserve is spent or dropped. |
 | Holders refuse the fallback of an unexposed join while the reserve is short | No new format. The member is not told "deposited", and can use another gateway. | The same bypass. With honest servers, it loses a fallback that races the unlocking, unless it applies only before the first reserve. |
 | Holders refuse every fallback before the first reserve | No bypass | After a recovery to that point, exposed members could not deposit, although ten new members may follow. |
-| **A device neither deals nor makes a fallback without a proof of the reserve** | Removes the cause, up to stale proofs, and the special case | Every cast pays for it, so it needs a capacity measurement first. This is the option to build. |
+| **A device neither deals nor makes a fallback without a proof of the reserve** | Removes the cause, up to stale proofs, and the special case | Chosen. Every cast pays for it. |
 
 One proven entry has 1,079 bytes with 8 servers and 7,551 with 200. Python verified it in 0.5 and 6 ms of CPU time, in one run each.
 No option counts a member whose gateway discards the deposit and who leaves without a proof. The gain is that "deposited" implies a reserve.
+
+## The reserve proof
+
+No rule of secrecy depends on the proof, so one honest signer suffices, and it need not be a ledger entry. Each server signs a constant once its committed state has ten pending exclusive deposits, and sends that to all.
+Any `f + 1` signatures are the proof. It is a field of the roster and of the request for a fallback, so no frame, round trip or state of a cast is added.
+
+| Option | Why not |
+| --- | --- |
+| A verdict's flag, as a proven entry in the welcome | 7,551 bytes and 6 ms at 200 servers, by the figures above. Pages that open before the reserve exists, and clients without a welcome, need a second way. |
+| A field of the checkpoint | The device verifies one only with the election key or the receipt: too early for the first members, or too late. It also changes consensus. |
+| `f + 1` of a checkpoint's signatures | It would need an argument that one honest signature implies a commit. |
+| A ledger entry with `f + 1` statements | A tick and a commit before the first roster, and a new entry for both verifiers. |
+| Signing at twelve deposits, with the margin against voids | One dropout among the first twelve would delay every roster by the 2 s of its request. Rolls of up to 21 therefore keep their special case. |
+
+| Cost of a cast, with the default `f` | 8 servers | 200 servers |
+| --- | --- | --- |
+| Bytes in a roster of 20, which has about 4,240 without | 132 | 330 |
+| Python device: CPU time of the verification, mean of 300 | 0.17 ms | 0.32 ms |
+| Its whole answer to the roster, without and with; three alternating medians of 60, on busy cores | 4.6, 4.2, 5.5 and 5.3, 5.5, 5.8 ms | 3.7, 3.6, 4.9 and 3.8, 4.1, 5.5 ms |
+| Five verifications in Node.js, three runs: WebCrypto; the fallback for older browsers | | 1.5 to 2.3 ms; 12 to 16 ms |
+
+A server verifies nothing for a cast. It sends up to `2n` statements after each start. No phone and no fleet was measured.
+
+The model's `gateway_phase.py` lets malicious servers be every member's first gateway, and stalls all clusters. It counts everyone in 20,000 seeds, with 23,176 fallbacks.
+Its four mutants fail within 16 seeds: a deal or a fallback without the proof, a proof of `f` servers, and a signature at nine deposits.
+
+**What stays.** The proof does not expire, since a device knows neither the ledger's last recovery nor, reliably, the time. After a reserve was spent, dropped or voided, a malicious gateway can again get fallbacks.
+The first two need a forecast of 1,000 further voters or a recovery. The third needs one accomplice among the first ten depositors, and no further member on an honest gateway.
