@@ -1,10 +1,10 @@
 """Runs `ruvera simulate`, and splits the servers' CPU time between main processes and workers.
 
-The arguments are those of `ruvera simulate`, with --server-workers. The window is from
-WINDOW_START_S to WINDOW_END_S after the opening, so the trace must last longer. Linux only.
+The arguments are those of `ruvera simulate`, with --server-workers. It prints the window of
+WINDOW_S with the most ballots, from WINDOW_START_S to WINDOW_END_S after the opening. Linux only.
 
 With PINNED_CORE_COUNT=K, each server gets K cores of its own and the devices get the others. A
-trace above the servers' capacity then measures that capacity.
+trace above the servers' capacity then measures that capacity, as in worker_scaling.sh.
 
     ruvera trace --step 4000:20 --output trace.csv
     python -m benchmarks.worker_scaling --servers 8 --server-workers 3 --trace trace.csv --output r
@@ -23,7 +23,9 @@ from ruvera.simulator.monitor import retry_request
 from ruvera.simulator.simulation import Simulation
 
 WINDOW_START_S = 6
-WINDOW_END_S = 18
+WINDOW_END_S = int(os.environ.get("WINDOW_END_S", "18"))
+WINDOW_S = 12
+SAMPLE_INTERVAL_S = 3
 PINNED_CORE_COUNT = int(os.environ.get("PINNED_CORE_COUNT", "0"))
 CORES = sorted(os.sched_getaffinity(0))
 METRIC_NAMES = (
@@ -50,18 +52,23 @@ class MeasuredCluster(LocalCluster):
         self._measurement = asyncio.create_task(self._measure_window())
 
     async def _measure_window(self) -> None:
-        first, last = await self._sum_metrics(WINDOW_START_S), await self._sum_metrics(WINDOW_END_S)
-        main_s, worker_s, count_sum = (end - start for start, end in zip(first, last, strict=True))
+        times_s = range(WINDOW_START_S, WINDOW_END_S + 1, SAMPLE_INTERVAL_S)
+        samples = [await self._sum_metrics(time_s) for time_s in times_s]
+        windows = [
+            [end - start for start, end in zip(first, last, strict=True)]
+            for first, last in zip(samples, samples[WINDOW_S // SAMPLE_INTERVAL_S :], strict=False)
+        ]
+        main_s, worker_s, count_sum, duration_s = max(windows, key=lambda row: row[2] / row[3])
         ballot_count = max(count_sum / len(self.servers), 1)
         print(
-            f"window: {ballot_count / (WINDOW_END_S - WINDOW_START_S):.1f} ballots/s; ms a ballot: "
+            f"window: {ballot_count / duration_s:.1f} ballots/s; ms a ballot: "
             f"{1000 * main_s / ballot_count:.2f} main, {1000 * worker_s / ballot_count:.2f} workers"
         )
 
     async def _sum_metrics(self, time_s: float) -> list[float]:
         await asyncio.sleep(self.manifest.opens_at_s + time_s - time.time())
         rows = await asyncio.gather(*map(self._fetch_metrics, range(len(self.servers))))
-        return [sum(column) for column in zip(*rows, strict=True)]
+        return [*(sum(column) for column in zip(*rows, strict=True)), time.monotonic()]
 
     async def _fetch_metrics(self, server_index: int) -> list[float]:
         async with ApiClient(self.manifest, server_index) as client:
