@@ -257,6 +257,10 @@ class LockTransfer:
         offers.count_poll()
         self.mirror_offers.count_poll()
         self._continue_transfer()
+        # The mirror may have stopped since its offer, and an upload would add no entry.
+        if self.may_change_log() and (commit := self.mirror_offers.find_uncommitted_offer()):
+            self.adopt_certificate(commit.checkpoint)
+            offers.select_target()
         if offers.target is not None and offers.is_contradicting(offers.target):
             proof_request = CommitProofRequest(context.log.committed_size)
             context.runtime.broadcast(offers.list_sources(offers.target), proof_request)

@@ -117,6 +117,15 @@ class MirrorOffers:
         """Return an offered commit that may extend this server's."""
         return next(filter(self.is_missing, self._commits.values()), None)
 
+    def find_uncommitted_offer(self) -> ProvedCommit | None:
+        """Return a missing commit that may be merged, and whose entries the log already has."""
+        log = self._context.log
+        for commit in self._commits.values() if self.may_merge_entries() else ():
+            checkpoint = commit.checkpoint
+            if self.is_missing(commit) and log.has_prefix(checkpoint.size, checkpoint.root):
+                return commit
+        return None
+
     def is_missing(self, commit: ProvedCommit) -> bool:
         """Return whether `commit` is longer than this server's, and has every known recovery."""
         log, history = self._context.log, get_history(commit)
