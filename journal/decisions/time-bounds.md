@@ -44,9 +44,8 @@ Only the chosen ones were built. The others were rejected by reasoning.
 One entry with `f + 1` signatures for each election, and one more for each 30 s while the time is unknown. Neither was timed.
 
 - The upper bound includes the 60 s in which the close waits for an extension after an outage, and the whole error of fast clocks.
-- For 80 s after a step of its own clock, a server states no upper bound below that clock, since the step may be a [suspension](../reviews/rounds-sets-and-key-part.md).
 - Servers date only their last 32 intervals again. Older ones stay uncertain.
-- Machines that are all suspended while the time is unknown, and whose monotonic clocks stop, can date live time into the suspension.
+- A forward step [invalidates earlier readings](suspended-machines.md).
 - K198 holds as written: the end is final, and still needs a majority of all clocks. K38 holds too, but a restarted server uses its own clock only until it has a lower bound.
 
 ## Tests

@@ -34,6 +34,10 @@ def check_voting_ticks(history, record):
         if all(abs(time_s - middle_s) > INTERVAL_S / 2 + LIVE_SLACK_S for time_s in times_s):
             yield f"no server ran in interval {index}, which has a tick"
     stop = max(indexes | uncertain_indexes, default=-1) + 1
+    ends_s = [entry.fields[1] / 1000 for entry in record.list_accepted("grace_end_bounded")]
+    if ends_s and stop < (end_index := int(ends_s[0] - opens_at_s) // INTERVAL_S):
+        stop = end_index
+        uncertain_indexes.add(end_index - 1)
     runs = [range(a + 1, b) for a, b in pairwise([-1, *sorted(indexes), stop]) if b > a + 1]
     uncertain_runs = [run for run in runs if uncertain_indexes.intersection(run)]
     possible_indexes = indexes.union(*uncertain_runs)
@@ -43,7 +47,6 @@ def check_voting_ticks(history, record):
             is_after_uncertain_tick = last >= stop and stop - 1 not in indexes and uncertain_runs
             if possible_indexes.isdisjoint(range(first, last + 1)) and not is_after_uncertain_tick:
                 yield f"the ballot of voter {cast.voter_index} was cast and saved in an outage"
-    ends_s = [entry.fields[0] / 1000 for entry in record.list_accepted("grace_ended")]
     expected_outages = [
         (start_s, opens_at_s + run.stop * INTERVAL_S, run in uncertain_runs)
         for run in runs

@@ -651,8 +651,7 @@ def test_servers_that_boot_with_fast_clocks_use_the_time_that_has_certainly_pass
     for server in restart_with_two_fast_clocks(restarted_count).world.list_programs():
         assert server.clock.get_time_until_close_s() == pytest.approx(350, abs=1)
         # Two clocks against two leave the time unknown, and the servers say so.
-        expected_s = 7200 if restarted_count == 4 else 0
-        assert server.clock.get_uncertainty_s() == pytest.approx(expected_s, abs=1)
+        assert server.clock.get_uncertainty_s() == pytest.approx(7200, abs=1)
 
 
 @pytest.mark.usefixtures("resolution_s")

@@ -2,6 +2,8 @@
 
 import pytest
 
+from ruvera.election.entries import GraceEndBounded
+from ruvera.ledger.state import ElectionState
 from ruvera.node.lifecycle import live_intervals, ticker
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.majority_time import MajorityTime
@@ -41,6 +43,27 @@ def admit_until_the_ticks_end_the_grace(monkeypatch):
     )
 
 
+def state_only_uncertain_ticks(monkeypatch):
+    add_index = live_intervals.LiveIntervals._add_index
+    monkeypatch.setattr(
+        live_intervals.LiveIntervals,
+        "_add_index",
+        lambda self, index, is_certain: add_index(self, index, is_certain=False),
+    )
+
+
+def omit_outages_from_the_certificate(monkeypatch):
+    monkeypatch.setattr(ElectionState, "list_certified_outages", lambda _state: [])
+
+
+def certify_an_early_end(monkeypatch):
+    monkeypatch.setattr(
+        ticker,
+        "GraceEndBounded",
+        lambda digest, end_ms: GraceEndBounded(digest, end_ms - 100_000),
+    )
+
+
 def run_without_statements(world, duration_s):
     world.message_filters.append(lambda *route: not isinstance(route[-1], StatementBatch))
     world.run_for(duration_s)
@@ -75,6 +98,9 @@ def test_scenario_passes_without_a_planted_bug():
         (count_downtime_as_live_time, "grace: the ticks exceed the live time"),
         (date_ticks_by_the_fastest_clock, "outages: no server was live at the tick"),
         (forget_withheld_ticks, "outages: a quorum was live"),
+        (state_only_uncertain_ticks, "outages: a quorum was live"),
+        (omit_outages_from_the_certificate, "outages: the certificate omits the outage"),
+        (certify_an_early_end, "grace: a server admitted at .* after the latest end"),
         (admit_until_the_ticks_end_the_grace, "grace: servers .* admitted after their grace"),
     ],
 )

@@ -43,7 +43,7 @@ class CertifiedAmendment(msgspec.Struct, frozen=True, omit_defaults=True):
 class CertifiedOutage(msgspec.Struct, frozen=True):
     """A period without a tick. The outage lasted up to `outage_resolution_s` longer at each end.
 
-    If `is_uncertain`, the clocks disagreed, and the ledger may have been live in any part of it.
+    If `is_uncertain`, the time was unknown, and the ledger may have been live in any part of it.
     """
 
     started_at_s: float
@@ -127,7 +127,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
 def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCertificate:
     """Return the certificate of the finished `replay` and its verified `result`."""
     state, ledger_size = replay.state, replay.size_at_result
-    manifest, gaps = state.manifest, set(state.voting_ticks.list_gaps())
+    manifest = state.manifest
     return ResultCertificate(
         **describe_common_fields(state.amendments, state.amendment_indexes),
         result=result,
@@ -135,11 +135,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
         grace_ended_at_s=state.grace_ended_at_s,
         max_grace_end_s=state.max_grace_end_s,
         grace_ballot_count=state.grace_ballot_count,
-        outages=[
-            CertifiedOutage(*outage, is_uncertain=outage not in gaps)
-            for outage in state.voting_ticks.list_outages()
-            if outage.started_at_s < state.compute_grace_end_s()
-        ],
+        outages=[CertifiedOutage(*outage) for outage in state.list_certified_outages()],
         outage_resolution_s=VOTING_TICK_INTERVAL_S,
         recoveries=[
             CertifiedRecovery(index, [manifest.servers[server].name for server in servers])

@@ -39,7 +39,7 @@ from ruvera.ledger.segments import SegmentTable
 from ruvera.ledger.suspensions import (
     FailureScores,
 )
-from ruvera.ledger.ticks import GraceTicks, VotingTicks
+from ruvera.ledger.ticks import GraceTicks, Outage, VotingTicks
 from ruvera.ledger.totals import EncryptedTotal, TurnoutHistogram
 from ruvera.ledger.trustee_key import TrusteeKeyState
 from ruvera.ledger.voters import NO_CLUSTER, VoterTable
@@ -256,6 +256,10 @@ class ElectionState:
         """Return the Unix time at which the grace ended. Until it is used, that is its limit."""
         pause_s = self.grace_ticks.compute_pause_s(convert_to_ms(self.manifest.grace_s))
         return self.closes_at_s + self.manifest.grace_s + pause_s
+
+    def list_certified_outages(self) -> list[Outage]:
+        """Return the outages up to the latest end of the grace, or all if that is unknown."""
+        return self.voting_ticks.list_outages_until(self.max_grace_end_s)
 
     def compute_closing_root(self) -> bytes:
         """Return a digest of every value that the result depends on."""

@@ -32,6 +32,14 @@ class TimeRange(NamedTuple):
     ended_at_s: float
 
 
+class Outage(NamedTuple):
+    """Two Unix times. If `is_uncertain`, the ledger may have been live in any part of them."""
+
+    started_at_s: float
+    ended_at_s: float
+    is_uncertain: bool
+
+
 @dataclass(frozen=True, slots=True)
 class VotingTicks:
     """`live_ranges` are the sorted, disjoint unions of the intervals that have a certain tick.
@@ -68,12 +76,30 @@ class VotingTicks:
 
     def list_outages(self) -> list[TimeRange]:
         """Return the sorted unions of the intervals without a certain tick, up to the last tick."""
-        stop = self.ticked_ranges[-1].stop if self.ticked_ranges else 0
+        stop = self._get_stop_index()
         return self._list_times_between((*self.live_ranges, range(stop, stop)))
+
+    def list_outages_until(self, end_s: float | None) -> list[Outage]:
+        """Return the outages that start before `end_s`, or all if it is None.
+
+        No tick follows the end of the grace, so the intervals between the last tick and that of
+        `end_s` are an uncertain outage.
+        """
+        ticks, gaps = self, set(self.list_gaps())
+        if end_s is not None and self._get_stop_index() < (index := self.get_interval_index(end_s)):
+            ticks = self.add_tick(index - 1, is_certain=False)
+        return [
+            Outage(*item, is_uncertain=item not in gaps)
+            for item in ticks.list_outages()
+            if end_s is None or item.started_at_s < end_s
+        ]
 
     def list_gaps(self) -> list[TimeRange]:
         """Return the sorted unions of the intervals that lack any tick and precede one."""
         return self._list_times_between(self.ticked_ranges)
+
+    def _get_stop_index(self) -> int:
+        return self.ticked_ranges[-1].stop if self.ticked_ranges else 0
 
     def _list_times_between(self, ranges: Iterable[range]) -> list[TimeRange]:
         return [

@@ -1,13 +1,14 @@
 """Compares the ledger's ticks and the servers' admission with the true time and liveness."""
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 from math import isclose
 from weakref import WeakKeyDictionary
 
 from ruvera.election.entries import VotingTicked
 from ruvera.ledger.state import Phase
+from ruvera.node.lifecycle.ticker import MAX_TICK_DELAY_S
 from tests.simulation.harness.violations import ViolationError
 
 SAMPLE_INTERVAL_S = 0.25
@@ -27,6 +28,7 @@ class _Process:
 
     live_s: Counter
     down_at_s: float = 0.0
+    unknown_times_s: set = field(default_factory=set)
 
 
 class TimeMonitor:
@@ -37,6 +39,7 @@ class TimeMonitor:
         self._processes = WeakKeyDictionary()
         self._samples = []  # the true time, and the live processes
         self._late_servers = set()
+        self._last_admission_s = 0.0
         election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
 
     def check_ticks(self):
@@ -57,6 +60,7 @@ class TimeMonitor:
                 if not any(start_s - TOLERANCE_S <= t <= end_s + TOLERANCE_S for t in live_times_s):
                     raise ViolationError("outages", f"no server was live at the tick of {start_s}")
         self._check_outages(state)
+        self._check_certified_ranges(state, live_times_s)
         grace_times_s = [time_s for time_s in live_times_s if time_s >= state.closes_at_s]
         max_gap_s = PROMISED_MIN_PAUSE_S + 2 * SAMPLE_INTERVAL_S
         live_s = sum(min(b - a, max_gap_s) for a, b in pairwise(grace_times_s))
@@ -64,23 +68,44 @@ class TimeMonitor:
             raise ViolationError("grace", f"the ticks exceed the live time of {live_s:.1f} s")
 
     def _check_outages(self, state):
-        """Servers that were live and kept running state the tick, unless a recovery drops it."""
+        """Servers that were live and kept running state the tick, unless a recovery drops it.
+
+        An uncertain outage may include the time in which one of them did not know the time.
+        """
         election = self._election
         if election.ledger.recoveries:
             return
         survivors = {id(self._processes.get(node)) for node in election.list_honest_nodes()}
-        ticks = state.voting_ticks
-        # The others are certified as uncertain.
-        for start_s, end_s in set(ticks.list_outages()).intersection(ticks.list_gaps()):
+        for start_s, end_s, is_uncertain in state.list_certified_outages():
             # A server measures its time periodically, so it can miss a single instant.
             for (time_s, processes), (next_s, next_processes) in pairwise(self._samples):
                 is_inside = start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S
                 is_full_interval = isclose(next_s - time_s, SAMPLE_INTERVAL_S, rel_tol=0.01)
                 live_ids = survivors.intersection(map(id, processes), map(id, next_processes))
+                if is_uncertain:
+                    live_ids -= {id(item) for item in processes if time_s in item.unknown_times_s}
                 if is_inside and is_full_interval and len(live_ids) >= state.manifest.quorum:
                     raise ViolationError(
                         "outages", f"a quorum was live at {time_s:.0f}, in an outage"
                     )
+
+    def _check_certified_ranges(self, state, live_times_s):
+        """The certificate covers each true outage, and its latest end follows every admission."""
+        if state.max_grace_end_s is None:
+            end_s = max(live_times_s, default=0.0) - MAX_TICK_DELAY_S
+        elif (end_s := state.max_grace_end_s) + TOLERANCE_S < self._last_admission_s:
+            raise ViolationError(
+                "grace", f"a server admitted at {self._last_admission_s:.0f}, after the latest end"
+            )
+        outages, margin_s = state.list_certified_outages(), PROMISED_RESOLUTION_S + TOLERANCE_S
+        times_s = [state.manifest.opens_at_s, *(item for item in live_times_s if item < end_s)]
+        for down_at_s, up_at_s in pairwise([*times_s, end_s]):
+            max_start_s, min_end_s = down_at_s + margin_s, up_at_s - margin_s
+            is_covered = any(a <= max_start_s and min_end_s <= b for a, b, _ in outages)
+            if max_start_s < min_end_s and not is_covered:
+                raise ViolationError(
+                    "outages", f"the certificate omits the outage {down_at_s:.0f} to {up_at_s:.0f}"
+                )
 
     def _sample_periodically(self):
         self._election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
@@ -103,6 +128,10 @@ class TimeMonitor:
                 process.down_at_s = world.now_s
                 continue
             live_processes.append(process)
+            if node.clock.get_uncertainty_s():
+                process.unknown_times_s.add(time_s)
+            if not node.clock.has_grace_expired():
+                self._last_admission_s = time_s
             if time_s > state.closes_at_s and world.now_s - process.down_at_s > MAX_CORRECTION_S:
                 scope = state.closes_at_s, state.recovery_digest
                 process.live_s[scope] += SAMPLE_INTERVAL_S

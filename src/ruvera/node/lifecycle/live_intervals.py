@@ -10,7 +10,7 @@ from itertools import count
 from math import inf
 
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.majority_time import MAX_ROUND_TRIP_S, MajorityTime
+from ruvera.node.lifecycle.majority_time import MajorityTime
 
 # Of each kind. They cover the slowest commit, and the terms of several leaders that withhold them.
 MAX_PENDING_TICK_COUNT = 32
@@ -22,6 +22,8 @@ class _LivePeriod:
 
     started_at_s: float
     ended_at_s: float
+    # After a forward step of a clock, the new bounds may include a suspension that followed.
+    precedes_step: bool = False
 
 
 class LiveIntervals:
@@ -37,16 +39,18 @@ class LiveIntervals:
         self.last_index: int | None = None
         # The periods since the bounds last met. Narrower bounds make more of them certain.
         self._periods = deque[_LivePeriod](maxlen=MAX_PENDING_TICK_COUNT)
-        self._max_offset_s = inf
+        self._last_step_s = -inf
 
     def record_live_time(self, is_continuous: bool) -> None:
         """Record that this server is live and, if `is_continuous`, was so since the last call."""
         ticks, now_s = self._context.state.voting_ticks, self._context.runtime.get_monotonic_s()
         min_time_s, max_time_s = self._time.get_passed_time_s(), self._time.get_max_time_s()
         # The machines may have been suspended, which the monotonic clocks do not show.
-        if max_time_s - now_s > self._max_offset_s + MAX_ROUND_TRIP_S:
-            self._periods.clear()
-        self._max_offset_s = max_time_s - now_s
+        if self._last_step_s != self._time.get_last_step_s():
+            self._last_step_s = self._time.get_last_step_s()
+            is_continuous = False
+            for period in self._periods:
+                period.precedes_step = True
         if self._time.get_time_s() < ticks.opens_at_s:
             self._periods.clear()
             return
@@ -58,7 +62,7 @@ class LiveIntervals:
             return
         self.last_index = ticks.get_interval_index(min_time_s)
         if max_time_s < inf:
-            self._record_certain_indexes(min_time_s - now_s, max_time_s - now_s)
+            self._record_indexes(min_time_s - now_s, max_time_s - now_s)
         if not self._time.uncertainty_s:
             self._periods.clear()
             return
@@ -67,15 +71,17 @@ class LiveIntervals:
         if max_time_s == inf or index <= ticks.get_interval_index(max_time_s):
             self._add_index(index, is_certain=False)
 
-    def _record_certain_indexes(self, min_offset_s: float, max_offset_s: float) -> None:
+    def _record_indexes(self, min_offset_s: float, max_offset_s: float) -> None:
         get_index = self._context.state.voting_ticks.get_interval_index
-        indexes: set[int] = set()
+        indexes_by_certainty = {True: set[int](), False: set[int]()}
         for period in self._periods:
             first_index = max(get_index(period.started_at_s + max_offset_s), 0)
             last_index = get_index(period.ended_at_s + min_offset_s)
-            indexes.update(range(first_index, last_index + 1)[-MAX_PENDING_TICK_COUNT:])
-        for index in sorted(indexes)[-MAX_PENDING_TICK_COUNT:]:
-            self._add_index(index, is_certain=True)
+            indexes = range(first_index, last_index + 1)[-MAX_PENDING_TICK_COUNT:]
+            indexes_by_certainty[not period.precedes_step].update(indexes)
+        for is_certain, index_set in indexes_by_certainty.items():
+            for index in sorted(index_set)[-MAX_PENDING_TICK_COUNT:]:
+                self._add_index(index, is_certain)
 
     def _is_certain(self, index: int) -> bool:
         ticks = self._context.state.voting_ticks

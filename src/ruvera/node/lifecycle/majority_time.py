@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict, deque
+from collections.abc import Set
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -9,6 +10,7 @@ import msgspec
 
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.lifecycle.stale_readings import StaleReadings
 from ruvera.runtime import call_periodically
 from ruvera.serialization import Record
 
@@ -34,6 +36,8 @@ class TimeRequest(Record, frozen=True, tag="time_request"):
     """Asks for the receiver's Unix time. `sent_at_s` is the sender's monotonic time."""
 
     sent_at_s: float
+    # The sender's Unix time, which shows a forward step before the receiver's next poll does.
+    wall_time_s: UnixSeconds
 
 
 class TimeReply(Record, frozen=True, tag="time_reply"):
@@ -99,8 +103,7 @@ class MajorityTime:
         self._poll_index = context.runtime.server_index
         self._stepped_servers: set[int] = set()
         self._fast_poll_until_s = -inf
-        # Until then, a reading may predate the last step of this server's clock.
-        self._own_step_expires_at_s = -inf
+        self._stale_readings = StaleReadings(context)
         # By server, `sent_at_s` of the last additional poll.
         self._fast_poll_times_s: dict[int, float] = {}
         self._read_own_clock()
@@ -130,18 +133,22 @@ class MajorityTime:
         """Return a time that has not passed whichever minority is wrong, or else inf."""
         return self.get_passed_time_s() + self.uncertainty_s if self.uncertainty_s < inf else inf
 
-    def read_max_time_s(self) -> float:
-        """Return `get_max_time_s` or, after a step of this server's clock, that clock if later.
+    def get_last_step_s(self) -> float:
+        """Return the monotonic time of the last forward step of any clock, or -inf."""
+        return self._stale_readings.last_step_at_s
 
-        A suspension stops the monotonic clock, so all earlier readings are then too low.
+    def is_awaiting_readings(self) -> bool:
+        """Return whether this server's clock has stepped forward, and replies are outstanding.
+
+        The machines may have been suspended, so call it before dating anything.
         """
-        self._read_own_clock()
-        has_stepped = self._runtime.get_monotonic_s() < self._own_step_expires_at_s
-        return max(self.get_max_time_s(), self._runtime.get_wall_time_s() if has_stepped else -inf)
+        self._detect_own_step()
+        age_s = self._runtime.get_monotonic_s() - self._stale_readings.own_step_at_s
+        return age_s <= MAX_ROUND_TRIP_S and bool(self._find_stale_live_servers())
 
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
-        errors_s = [abs(item - self._median_offset_s) for item in self._max_offsets_s.values()]
+        errors_s = [abs(item - self._median_offset_s) for item in self._list_current_offsets_s()]
         return (
             sum(item <= MAX_ROUND_TRIP_S for item in errors_s)
             >= self._context.manifest.clock_majority
@@ -165,8 +172,17 @@ class MajorityTime:
         )
         return server_count >= clock_count
 
+    def _list_current_offsets_s(self) -> list[float]:
+        stale_servers = self._stale_readings.find_stale_servers()
+        return [item for i, item in self._max_offsets_s.items() if i not in stale_servers]
+
+    def _find_stale_live_servers(self) -> set[int]:
+        stale_servers = self._stale_readings.find_stale_servers()
+        return stale_servers.intersection(self._context.replica.live_servers)
+
     def _poll_peers(self) -> None:
-        self._replace_stale_readings()
+        self._detect_own_step()
+        self._replace_silent_readings()
         self._read_own_clock()
         context, server_count = self._context, self._context.manifest.server_count
         # A failed probe routes the requests through the leader.
@@ -180,13 +196,17 @@ class MajorityTime:
             self._runtime.get_monotonic_s(),
             round(FAST_TURN_S / POLL_INTERVAL_S),
         )
+        indexes = self._find_stale_live_servers()
         if now_s < self._fast_poll_until_s and turn_poll_count < server_count:
-            indexes = range(self._poll_index % turn_poll_count, server_count, turn_poll_count)
-            self._fast_poll_times_s.update(dict.fromkeys(set(indexes) - receivers, now_s))
-            receivers.update(indexes)
-        self._runtime.broadcast(sorted(receivers), TimeRequest(now_s))
+            indexes.update(range(self._poll_index % turn_poll_count, server_count, turn_poll_count))
+        self._send_requests(receivers, indexes - receivers)
 
-    def _replace_stale_readings(self) -> None:
+    def _send_requests(self, receivers: Set[int], additional_receivers: Set[int]) -> None:
+        request = TimeRequest(self._runtime.get_monotonic_s(), self._runtime.get_wall_time_s())
+        self._fast_poll_times_s.update(dict.fromkeys(additional_receivers, request.sent_at_s))
+        self._runtime.broadcast(sorted(receivers | additional_receivers), request)
+
+    def _replace_silent_readings(self) -> None:
         """Keep a silent server's clock error from adding up with later errors of other servers."""
         turn_s = self._context.manifest.server_count * POLL_INTERVAL_S
         oldest_s = self._runtime.get_monotonic_s() - turn_s - MAX_ROUND_TRIP_S
@@ -211,26 +231,62 @@ class MajorityTime:
                     offset_s, *(item.min_offset_s for item in readings)
                 )
 
+    def _get_own_offset_s(self) -> float:
+        return self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
+
     def _read_own_clock(self) -> None:
-        offset_s = self._runtime.get_wall_time_s() - self._runtime.get_monotonic_s()
-        self._update_median(self._runtime.server_index, offset_s)
+        self._update_median(self._runtime.server_index, self._get_own_offset_s())
+
+    def _detect_own_step(self) -> None:
+        """After a forward step of this server's clock, announce it and read all peers' clocks."""
+        own_index, now_s = self._runtime.server_index, self._runtime.get_monotonic_s()
+        if not self._is_forward_step(own_index, self._get_own_offset_s()):
+            return
+        self._invalidate_readings(own_index, now_s)
+        self._read_own_clock()
+        self._send_requests(set(), set(range(self._context.manifest.server_count)) - {own_index})
+
+    def _is_forward_step(self, server: int, offset_s: float) -> bool:
+        return offset_s - self._max_offsets_s.get(server, inf) > MAX_ROUND_TRIP_S
+
+    def _are_steps_known(self, monotonic_s: float) -> bool:
+        """Return whether all steps and failures of the last suspension had reached every server."""
+        return monotonic_s > self.get_last_step_s() + MAX_ROUND_TRIP_S
+
+    def _invalidate_readings(self, stepped_server: int, step_at_s: float) -> None:
+        self._stale_readings.record_step(stepped_server, step_at_s)
+        self._confirming_servers.clear()
+        self._confirmed_offset_s = None
 
     def _handle_request(self, sender: int, request: TimeRequest) -> None:
-        wall_time_s = self._runtime.get_wall_time_s()
+        self._detect_own_step()
+        now_s, wall_time_s = self._runtime.get_monotonic_s(), self._runtime.get_wall_time_s()
+        if self._is_forward_step(sender, request.wall_time_s - now_s):
+            # Two servers must not answer each other's requests with requests without end.
+            is_known = sender in self._stale_readings.find_stale_servers()
+            self._invalidate_readings(sender, now_s)
+            self._read_own_clock()
+            self._send_requests(set(), set() if is_known else {sender})
         is_median = abs(wall_time_s - self.get_time_s()) <= MAX_ROUND_TRIP_S
-        reply = TimeReply(request.sent_at_s, wall_time_s, is_median and self.is_confirmed())
+        is_confirmed = is_median and self._are_steps_known(now_s) and self.is_confirmed()
+        reply = TimeReply(request.sent_at_s, wall_time_s, is_confirmed)
         self._runtime.send(sender, reply)
 
     def _handle_reply(self, sender: int, reply: TimeReply) -> None:
+        self._detect_own_step()
         now_s, readings = self._runtime.get_monotonic_s(), self._readings[sender]
         # The server that routes a reply can repeat it.
         is_new = not readings or reply.sent_at_s > readings[-1].sent_at_s
         if not (is_new and 0 <= now_s - reply.sent_at_s <= MAX_ROUND_TRIP_S):
             return
-        self._confirming_servers.discard(sender)
-        if reply.is_confirmed:
-            self._confirming_servers.add(sender)
         reading = _Reading(reply.sent_at_s, now_s, reply.wall_time_s)
+        if self._is_forward_step(sender, reading.max_offset_s):
+            self._invalidate_readings(sender, reply.sent_at_s)
+        if sender != self._runtime.server_index:
+            self._stale_readings.record_reading(sender, reply.sent_at_s)
+        self._confirming_servers.discard(sender)
+        if reply.is_confirmed and self._are_steps_known(reply.sent_at_s):
+            self._confirming_servers.add(sender)
         if reply.sent_at_s == self._fast_poll_times_s.get(sender):
             self._update_median(sender, reading.max_offset_s)
         else:
@@ -253,8 +309,6 @@ class MajorityTime:
             self._stepped_servers.clear()
             duration_s = LASTING_READING_COUNT * FAST_TURN_S
             self._fast_poll_until_s = self._runtime.get_monotonic_s() + duration_s
-        if server == self._runtime.server_index:
-            self._own_step_expires_at_s = self._fast_poll_until_s
 
     def _find_confirmed_offset_s(self) -> float | None:
         """Return the time of f + 1 peers that confirm it. They may know stopped servers' clocks."""
@@ -291,7 +345,8 @@ class MajorityTime:
         min_count = min(
             minority - self.slow_clock_count + 1, manifest.quorum - manifest.fault_limit
         )
-        max_offset_s = offsets_s[minority] if len(offsets_s) > minority else inf
+        current_s = sorted(self._list_current_offsets_s())
+        max_offset_s = current_s[minority] if len(current_s) > minority else inf
         offsets_s = offsets_s[self.slow_clock_count - minority - 1 :]
         passed_offset_s = offsets_s[0] if len(offsets_s) >= min_count else -inf
         self._passed_offset_s = max(passed_offset_s, self._confirmed_offset_s or -inf)

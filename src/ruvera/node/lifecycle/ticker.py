@@ -70,6 +70,7 @@ class Ticker:
         if self._scope != self._get_scope():
             self._scope, self._used_grace_s, self._returned_at_s = self._get_scope(), 0.0, -inf
             self._intervals = LiveIntervals(context, self._time)
+        is_awaiting_readings = self._time.is_awaiting_readings()
         is_live = context.replica.is_live and self._is_ticking()
         if self._was_live and not context.replica.is_live:
             self._detection_delay_s = self._estimate_detection_delay_s()
@@ -82,7 +83,8 @@ class Ticker:
         if is_downtime:
             self._overcount_s = self._detection_delay_s
         self._detection_delay_s = 0.0
-        self._intervals.record_live_time(is_continuous=not is_downtime)
+        if not is_awaiting_readings:
+            self._intervals.record_live_time(is_continuous=not is_downtime)
         self._count_grace(0.0 if is_downtime else elapsed_s)
         if is_downtime and self._time.get_time_s() > state.closes_at_s:
             self._returned_at_s = self._used_grace_s
@@ -131,9 +133,9 @@ class Ticker:
         """State a time that follows the commit of GraceEnded, and therefore every admission."""
         state = self._context.state
         is_due = state.max_grace_end_s is None and state.phase is not Phase.DECRYPTED
-        if not is_due or state.grace_ended_at_s is None:
+        if not is_due or state.grace_ended_at_s is None or self._time.is_awaiting_readings():
             return
-        if (max_time_s := self._time.read_max_time_s()) < inf:
+        if (max_time_s := self._time.get_max_time_s()) < inf:
             step_count = max(max_time_s - state.grace_ended_at_s, 0.0) // GRACE_END_RESOLUTION_S + 1
             max_end_ms = convert_to_ms(state.grace_ended_at_s + step_count * GRACE_END_RESOLUTION_S)
             yield StatementDraft(GraceEndBounded(state.recovery_digest, max_end_ms), True, inf)
@@ -143,8 +145,10 @@ class Ticker:
         if state.grace_started_index is None or not self._is_ticking():
             return
         elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
+        is_live = self._was_live and elapsed_s < MIN_PAUSE_S
+        is_awaiting_readings = self._time.is_awaiting_readings()
         passed_s = self._time.get_passed_time_s() - state.closes_at_s
-        may_state = self._was_live and elapsed_s < MIN_PAUSE_S and passed_s > -inf
+        may_state = is_live and not is_awaiting_readings and passed_s > -inf
         for live_ms in self._list_next_live_times_ms():
             entry = GraceTicked(state.recovery_digest, convert_to_ms(state.closes_at_s), live_ms)
             is_reached = live_ms <= 1000 * used_s
