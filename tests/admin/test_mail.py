@@ -316,15 +316,39 @@ def test_postal_voter_gets_no_reminder(election, server):
     assert server.list_recipients() == list_addresses(range(2, 12))
 
 
-def test_nothing_is_sent_after_a_cancellation(election, server):
+def cancel_election(election):
     ledger = election.ledger
     ledger.open_election()
     ledger.append_entry(create_request(ledger.state))
     for entry in create_approvals(ledger.election, ledger.state, range(ledger.manifest.quorum)):
         ledger.append_entry(entry)
     ledger.append_joint_entry(ElectionCancelled(REASON))
+
+
+def test_no_code_is_sent_after_a_cancellation(election, server):
+    cancel_election(election)
     assert "the election is cancelled" in election.run_command(INVITE, 1).stderr
     assert not server.envelopes
+
+
+def test_cancellation_is_announced_once_to_every_member(election, server, monkeypatch):
+    command = "mail send cancellation --yes"
+    election.run_command(INVITE)
+    server.envelopes.clear()
+    election.run_command("amend remove M0")
+    election.run_command("amend revoke M1")
+    Path("postal.csv").write_text("member_id\nM2")
+    election.run_command("postal mark postal.csv --output online.csv")
+    set_voted_flags(election, monkeypatch, {"M3": VotedFlag.COUNTED})
+    assert "is not cancelled" in election.run_command(command, 1).stderr
+    assert "(the reason" in election.run_command("mail preview cancellation").stdout
+    cancel_election(election)
+    assert "Sent 11 messages" in election.run_command(command).stdout
+    assert "Sent 0 messages" in election.run_command(command).stdout
+    assert server.list_recipients() == list_addresses(range(1, 12))
+    for number in range(1, 12):
+        body = get_body(server, number)
+        assert REASON in body and election.imported_codes[f"M{number}"] not in body
 
 
 def test_member_text_stays_text_in_the_body(create_election, server):

@@ -17,7 +17,7 @@ from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import open_delivery_log
-from ruvera.admin.mail.ledger_view import LedgerView
+from ruvera.admin.mail.ledger_view import CancelledLedgerView, LedgerView
 from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState, get_mailing_name
 from ruvera.admin.mail.message import SAMPLE_CODE, MessageComposer, MessageText, encode_address
 from ruvera.admin.mail.sender import MailSender
@@ -38,6 +38,7 @@ from ruvera.text.count_format import format_count
 T = TypeVar("T")
 
 PASSWORD_VARIABLE = "RUVERA_SMTP_PASSWORD"
+_SAMPLE_REASON = "(the reason of the cancellation)"
 
 _kind_argument = click.argument("kind", type=click.Choice(MessageKind, case_sensitive=False))
 _settings_option = click.option(
@@ -56,7 +57,7 @@ _language_option = click.option("--language", help="Use this language instead of
 
 @click.group("mail")
 def mail_group() -> None:
-    """Email invitations, reminders, reissued codes and notices of a recovery.
+    """Email invitations, reminders, reissued codes, and notices of a recovery or a cancellation.
 
     The SMTP password is read from RUVERA_SMTP_PASSWORD, or else from a prompt.
     """
@@ -152,7 +153,8 @@ def send_messages(
 ) -> None:
     """Send the message to each non-voter who has not had it. Repeat the command to resume.
 
-    A reissue goes only to the members of `amend reissue` and `amend add`.
+    A reissue goes only to the members of `amend reissue` and `amend add`. A cancellation goes
+    to all members.
     """
     if round_number is not None and kind is not MessageKind.REMINDER:
         raise click.UsageError("--round applies only to a reminder")
@@ -162,7 +164,8 @@ def send_messages(
     check_private_path(directory, get_election_directory())
     if detect_rollback(manifest):
         raise RuveraError("mail can be sent only after the operators' recovery")
-    view = LedgerView(manifest, codes, _open_history(manifest))
+    view_class = CancelledLedgerView if kind is MessageKind.CANCELLATION else LedgerView
+    view = view_class(manifest, codes, _open_history(manifest))
     _run_with_api(manifest, view.refresh_view)
     name = get_mailing_name(kind, round_number or 1, view)
     with open_delivery_log(directory / f"{name}.sqlite") as deliveries:
@@ -239,7 +242,7 @@ def _compose_sample(
     amendments = _open_history(manifest).read_document().amendments
     closes_at_s = max([manifest.closes_at_s, *(item.closes_at_s for item in amendments)])
     language = composer.require_language(language) if language else None
-    return composer.compose_text(kind, row, SAMPLE_CODE, closes_at_s, language)
+    return composer.compose_text(kind, row, SAMPLE_CODE, closes_at_s, _SAMPLE_REASON, language)
 
 
 def _read_password(settings: MailSettings) -> str | None:

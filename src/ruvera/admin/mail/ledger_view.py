@@ -30,6 +30,7 @@ class LedgerView:
         self.voted_flags = b""
         self.non_voters = NonVoterFilter(codes, self.log, self.voted_flags)
         self.recoveries: tuple[PastRecovery, ...] | None = None
+        self.cancellation_reason = ""
         self._codes = codes
         self._history = history
         self._lock = asyncio.Lock()
@@ -50,7 +51,9 @@ class LedgerView:
             await self._fetch_initial_amendments(api)
         if self._flags_time_s < time.monotonic() - MAX_FLAGS_AGE_S:
             if (await fetch_decision_status(api)).cancellation_reason is not None:
-                raise RuveraError("the election is cancelled")
+                raise RuveraError(
+                    "the election is cancelled; `ruvera mail send cancellation` tells the members"
+                )
             self.voted_flags = await fetch_voted_flags(api, self.log.index_count)
             self._flags_time_s = time.monotonic()
         start_time_s = time.monotonic()
@@ -70,6 +73,20 @@ class LedgerView:
                 "be sent; run `ruvera amend resume` first"
             )
         self.recoveries = recoveries
+
+
+class CancelledLedgerView(LedgerView):
+    """The view of a cancelled election, which no later entry changes. Nobody counts as a voter."""
+
+    async def refresh_view(self, api: ApiClient) -> None:
+        """Fetch the view once, or raise RuveraError if the election is not cancelled."""
+        if self.cancellation_reason:
+            return
+        if (reason := (await fetch_decision_status(api)).cancellation_reason) is None:
+            raise RuveraError("the election is not cancelled; see `ruvera status`")
+        await fetch_amendments(api, self.log)
+        self.non_voters = NonVoterFilter(self._codes, self.log, b"")
+        self.cancellation_reason = reason
 
 
 async def _fetch_recoveries(api: ApiClient) -> tuple[PastRecovery, ...]:

@@ -20,7 +20,7 @@ from ruvera.errors import InputError
 
 
 class RecipientState(Enum):
-    """The state of a non-voter with a valid code."""
+    """The state of a member whom a mailing addresses."""
 
     UNSENT = auto()
     SENT = auto()
@@ -47,13 +47,18 @@ def get_mailing_name(kind: MessageKind, round_number: int, view: LedgerView) -> 
         if not view.recoveries:
             raise InputError("the ledger has no recovery, so no ballot was dropped")
         return f"recovery-{view.recoveries[-1].recovery_id.hex()[:8]}"
+    if kind is MessageKind.CANCELLATION:
+        return kind.value
     # An invitation that already had the reissued code makes another message needless.
     return "invitation"
 
 
 @dataclass(frozen=True)
 class Mailing:
-    """The messages of `kind`. Every kind goes only to the non-voters with a valid code."""
+    """The messages of `kind`. A cancellation goes to all members, and has no code.
+
+    Every other kind goes only to the non-voters with a valid code.
+    """
 
     kind: MessageKind
     codes: CodesFile
@@ -70,7 +75,8 @@ class Mailing:
     def get_state(self, row: CodeRow) -> RecipientState | CodeStatus | None:
         """Return the recipient's state, or why the code is not sent, or None for a voter."""
         status = self.view.non_voters.get_status(row, checks_code=True)
-        if status is not CodeStatus.VALID:
+        is_notified = self.kind is MessageKind.CANCELLATION and self._is_member(row)
+        if status is not CodeStatus.VALID and not is_notified:
             return status
         delivery = self.deliveries.get_delivery(self.get_grant_id(row))
         if delivery is not None and delivery.rejection is None:
@@ -105,6 +111,10 @@ class Mailing:
         columns = build_columns([*self.codes.columns[len(FIXED_COLUMNS) :], "reason"])
         lines = format_rows(self._generate_letter_rows(counts))
         return MailingReport(counts, write_csv_parts(self.letters_path, columns, lines))
+
+    def _is_member(self, row: CodeRow) -> bool:
+        voter_index = row.find_voter_index(self.view.log)
+        return voter_index is not None and self.view.log.is_member(voter_index)
 
     def _generate_letter_rows(self, counts: StateCounts) -> Iterator[list[str]]:
         for row in self.iterate_rows():

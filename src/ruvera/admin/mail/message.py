@@ -16,7 +16,7 @@ from babel import Locale, UnknownLocaleError
 from ruvera.admin.codes_file import CodeRow, CodesFile
 from ruvera.admin.csv_output import unescape_cell
 from ruvera.admin.mail.settings import MailSettings, parse_mailbox
-from ruvera.admin.mail.template import MessageKind, load_templates
+from ruvera.admin.mail.template import REASON_PLACEHOLDER, MessageKind, load_templates
 from ruvera.admin.member import is_email_address
 from ruvera.election.credentials import format_link
 from ruvera.election.manifest import Manifest
@@ -103,12 +103,15 @@ class MessageComposer:
         row: CodeRow,
         code: str,
         closes_at_s: float,
+        cancellation_reason: str,
         language: str | None = None,
     ) -> MessageText:
         """Return the message with `code` for the member of `row`, or that in `language`."""
         cells = map(remove_control_characters, map(unescape_cell, row.cells))
         member_values = dict(zip(self._columns, cells, strict=True))
         member_values |= {"code": code, "link": format_link(self._page_url, code)}
+        if kind is MessageKind.CANCELLATION:
+            member_values[REASON_PLACEHOLDER] = remove_control_characters(cancellation_reason)
         if language is None and self._settings.language_column:
             language = self.find_language(member_values[self._settings.language_column])
         subjects, bodies = [], []

@@ -128,7 +128,8 @@ class MailSender:
         if (address := encode_address(row.member.email)) is None:
             raise InvariantError(f"a recipient in the state {state} has no valid address")
         grant_id, kind = mailing.get_grant_id(row), mailing.get_message_kind(row)
-        text = self._composer.compose_text(kind, row, row.code, mailing.view.log.closes_at_s)
+        closes_at_s, reason = mailing.view.log.closes_at_s, mailing.view.cancellation_reason
+        text = self._composer.compose_text(kind, row, row.code, closes_at_s, reason)
         data = self._composer.encode_message(text, address)
         refusal = await connection.send_message(address, data)
         if refusal is not None and not refusal.is_permanent:

@@ -15,6 +15,7 @@ BUILT_IN_DIRECTORY = Path(__file__).with_name("templates")
 ELECTION_PLACEHOLDERS = frozenset(
     {"title", "questions", "organization", "help_contact", "opens_at", "closes_at", "page_url"}
 )
+REASON_PLACEHOLDER = "cancellation_reason"
 _SECRET_PLACEHOLDERS = frozenset({"code", "link"})
 _NEVER_EMPTY_PLACEHOLDERS = (_SECRET_PLACEHOLDERS | ELECTION_PLACEHOLDERS | {"member_id"}) - {
     "organization",
@@ -32,6 +33,7 @@ class MessageKind(StrEnum):
     REMINDER = "reminder"
     REISSUE = "reissue"
     RECOVERY = "recovery"
+    CANCELLATION = "cancellation"
 
 
 class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -52,11 +54,17 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             if all(values[name] for name in _PLACEHOLDER_PATTERN.findall(paragraph))
         )
 
-    def check_placeholders(self, columns: Collection[str]) -> None:
+    def check_placeholders(self, kind: MessageKind, columns: Collection[str]) -> None:
         """Raise InputError for an unknown placeholder, or if a message could lack its code."""
+        has_code, body_names = (
+            kind is not MessageKind.CANCELLATION,
+            ELECTION_PLACEHOLDERS.union(columns),
+        )
+        if not has_code:
+            body_names = (body_names - _SECRET_PLACEHOLDERS) | {REASON_PLACEHOLDER}
         for key, text, known_names in (
             ("subject", self.subject, ELECTION_PLACEHOLDERS),
-            ("body", self.body, ELECTION_PLACEHOLDERS.union(columns)),
+            ("body", self.body, body_names),
         ):
             if unknown_names := set(_PLACEHOLDER_PATTERN.findall(text)) - known_names:
                 raise InputError(
@@ -64,7 +72,7 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     f"{', '.join(sorted(known_names))}"
                 )
         name_sets = map(set, map(_PLACEHOLDER_PATTERN.findall, self._split_paragraphs()))
-        if not any(
+        if has_code and not any(
             names & _SECRET_PLACEHOLDERS and names <= _NEVER_EMPTY_PLACEHOLDERS
             for names in name_sets
         ):
@@ -92,7 +100,7 @@ def load_templates(
         file_templates = load_toml(path, dict[MessageKind, Template], _EXAMPLE_VALUES)
         for kind, template in file_templates.items():
             try:
-                template.check_placeholders(columns)
+                template.check_placeholders(kind, columns)
             except InputError as error:
                 raise InputError(f"{path}: [{kind}] {error}") from error
         templates[language] = templates.get(language, {}) | file_templates
