@@ -4,10 +4,11 @@ from pathlib import Path
 
 import pytest
 
+from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
 from ruvera.election.credentials import read_voter_index
 from ruvera.errors import InputError
-from tests.admin.scripted_election import SECOND
+from tests.admin.scripted_election import FIRST, SECOND
 from tests.support.elections import create_test_election
 from tests.support.questions import BOUNDED, build_question
 
@@ -67,6 +68,33 @@ def test_dropped_marks_and_their_clearing_are_restored_before_voting_resumes(ele
     assert election.run_command("amend resume --yes").stdout.count("restored after") == 3
     assert election.log.postal_voters == {*get_voter_indexes(election, ["A1"]), 12}
     assert election.is_working(code) and not election.is_working(election.imported_codes["A1"])
+
+
+def test_row_with_another_members_name_marks_nobody(election):
+    rows = CodesFile(Path(FIRST, "codes.csv")).find_members(["A1", "A2"])
+    names = [row.member.name for row in rows]
+    error = mark_members(election, [f"A1,{names[1]}"], 1, "member_id,name").stderr
+    assert f"line 2: member_id 'A1' has the name {names[1]!r}, expected {names[0]!r}" in error
+    assert not election.log.postal_voters
+    reordered_name = " ".join(reversed(names[0].upper().split()))
+    mark_members(election, [f"A1,{reordered_name}", "A2,"], header="member_id,name")
+    assert election.log.postal_voters == get_voter_indexes(election, ["A1", "A2"])
+
+
+def test_reissue_says_that_it_clears_a_mark(election):
+    mark_members(election, ["A1"])
+    assert "postal mark is cleared" in election.run_command("amend reissue A1").stdout
+    assert "postal" not in election.run_command("amend reissue A1").stdout
+    assert "Remove them" in election.run_command("postal check postal.csv", 1).stderr
+
+
+def test_check_after_a_recovery_that_dropped_marks_advises_the_resumption(election):
+    mark_members(election, ["A1"])
+    election.recover_ledger(0)
+    error = election.run_command("postal check postal.csv", 1).stderr
+    assert "`ruvera amend resume`" in error and "Remove them" not in error
+    election.run_command("amend resume --yes")
+    election.run_command("postal check postal.csv")
 
 
 def test_mark_of_a_lost_addition_is_not_restored_for_another_member(election):

@@ -66,6 +66,12 @@ class Amender:
         with self._open_step():
             return self._commit_amendment(sign_reissue), self._codes.find_members([member_id])[0]
 
+    def has_cleared_postal_mark(self, reissue: Amended) -> bool:
+        """Return whether the member was a postal voter until the committed `reissue`."""
+        history = self._session.log.get_history(reissue.voter_index)
+        earlier = [item for item in history if item.sequence < reissue.sequence]
+        return bool(earlier) and earlier[-1].kind is AmendmentKind.POSTAL
+
     def add_member(
         self,
         member: Member,

@@ -9,6 +9,7 @@ from secrets import token_bytes
 from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.codes_file import CodeRow, CodesFile
 from ruvera.admin.doubts import MAX_LISTED_ROWS
+from ruvera.admin.member import fold_search_text, split_name
 from ruvera.admin.member_list import ReadOptions, open_member_list
 from ruvera.admin.row_store import decode_row
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError
@@ -33,7 +34,7 @@ def find_listed_members(
 ) -> dict[int, CodeRow]:
     """Return the row of each member in the list at `path`, by voter index.
 
-    Raise an InputError that names the lines of those who are no members.
+    Raise an InputError that names the lines of those who are no members, or have another name.
     """
     fold_id = codes.identity_rule.fold_id
     options = replace(options, case_sensitive_ids=log.manifest.case_sensitive_ids)
@@ -50,24 +51,39 @@ def find_listed_members(
             )
             raise InputError("\n  ".join([message, *members.summarize_columns()]))
         listed_ids = {
-            fold_id(member_id := decode_row(data).member.member_id): (line_number, member_id)
+            fold_id((member := decode_row(data).member).member_id): (line_number, member)
             for line_number, data in members.iterate_encoded_rows()
         }
     codes.check_parts(log.manifest.roll_size)
     rows, errors = {}, []
     for row in codes.iterate_rows():
-        if (item := listed_ids.pop(fold_id(row.member.member_id), None)) is None:
+        if (listed := listed_ids.pop(fold_id(row.member.member_id), None)) is None:
             continue
+        item, name = (listed[0], listed[1].member_id), listed[1].name
         # The checksum covers the voter index, which would otherwise be another member's.
         if not has_valid_checksum(row.code):
             errors.append((*item, "has a damaged code in the codes files"))
         elif (index := row.find_voter_index(log)) is None or not log.is_member(index):
             errors.append((*item, "was removed, or its addition is not in the ledger"))
+        elif not _is_same_name(name, row.member.name):
+            errors.append((*item, f"has the name {name!r}, expected {row.member.name!r}"))
         else:
             rows[index] = row
-    errors += [(*item, f"is not in {codes.path}") for item in listed_ids.values()]
+    errors += [
+        (line, item.member_id, f"is not in {codes.path}") for line, item in listed_ids.values()
+    ]
     check_listed_members(path, errors)
     return rows
+
+
+def _is_same_name(first: str, second: str) -> bool:
+    """Return whether one name has all words of the other, in any order, case and accents."""
+    if first == second:
+        return True
+    first_words, second_words = (
+        set(split_name(fold_search_text(item))) for item in (first, second)
+    )
+    return first_words <= second_words or second_words <= first_words
 
 
 def check_listed_members(path: Path, errors: Collection[tuple[int, str, str]]) -> None:

@@ -139,6 +139,8 @@ def reissue_codes(
     def reissue_code(amender: Amender, member_id: str) -> None:
         effect = "has a new code; the old one is invalid, and no ballot was counted under it"
         amendment, new_row = amender.reissue_code(member_id, email)
+        if amender.has_cleared_postal_mark(amendment):
+            effect += ". The postal mark is cleared, so do not count this member's paper ballot"
         _print_grant(codes, amendment, new_row, f"{member_id} {effect}")
 
     _amend_rows(manifest, officer_key_path, codes, member_ids, reissue_code)

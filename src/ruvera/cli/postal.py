@@ -29,6 +29,7 @@ from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.cli.roll import add_member_list_parameters
 from ruvera.client.api import ApiClient
 from ruvera.client.decisions import fetch_decision_status, submit_decision
+from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election import paper
 from ruvera.election.amendments import AmendmentLog
 from ruvera.election.decision_entries import PaperCounted, compute_waiver_subject, sign_decision
@@ -253,10 +254,12 @@ def _count_paper_voters(
     rows = find_listed_members(path, options, codes, log)
     if unmarked := sorted(rows.keys() - log.postal_voters):
         member_ids = (repr(rows[voter].member.member_id) for voter in unmarked[:MAX_LISTED_ROWS])
+        advice = "Remove them from the file, and do not count their paper ballots"
+        if query_api(log.manifest, None, fetch_awaited_recovery).digest is not None:
+            advice = "A recovery may have dropped their marks: run `ruvera amend resume` first"
         raise InputError(
             f"{path} has {format_count(len(unmarked), 'member')} without a postal mark, who may "
-            f"have voted online: {', '.join(member_ids)}. Remove them from the file, and do not "
-            "count their paper ballots"
+            f"have voted online: {', '.join(member_ids)}. {advice}"
         )
     return len(rows)
 
