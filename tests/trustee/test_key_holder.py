@@ -277,6 +277,16 @@ def test_encrypted_paper_ballots_are_reported_and_decrypted_with_the_total(opene
     assert ledger.state.counts == (13, 11)
 
 
+def test_turnout_names_the_paper_ballots_that_are_too_few_to_count(opened):
+    ledger = opened.ledger
+    assert ledger.append_entry(create_marks(ledger.state, range(30, 36))).is_accepted
+    ledger.end_grace()
+    assert ledger.append_entry(create_paper_entry(ledger.state, 4, ((1, 3),))).is_accepted
+    opened.close_election()
+    expected_text = "4 paper ballots of 6 postal voters, too few to be counted"
+    assert expected_text in opened.trustees[0].describe_status()
+
+
 def test_status_names_the_wait_for_the_paper_ballots(opened):
     assert opened.ledger.append_entry(create_marks(opened.ledger.state, [30])).is_accepted
     opened.run_trustees()

@@ -81,6 +81,35 @@ def test_each_deposit_is_checked_once_as_its_kind(servers, trustee):
     assert not servers.submissions
 
 
+def test_trustees_are_awaited_only_for_a_deposit_that_is_no_longer_fresh(servers, trustee):
+    run_trustee(trustee)
+    servers.record_deposits([0])
+    run_trustee(trustee, 5)
+    status = trustee.trustee.get_status()
+    assert (status.pending_deposit_count, status.awaited_trustees) == (1, ())
+    run_trustee(trustee)
+    servers.record_deposits([1])
+    for _ in range(20):
+        run_trustee(trustee, 0.1)
+        awaited_names = trustee.trustee.get_status().awaited_trustees
+        assert awaited_names == ("trustee-1", "trustee-2", "trustee-3")
+
+
+def test_failed_upload_is_logged(servers, trustee, caplog, monkeypatch):
+    async def refuse_upload(_server, publics):
+        if publics:
+            raise ConnectionError("its response has the status 503")
+        return sorted(digests)
+
+    servers.record_deposits(TEN_VOTERS)
+    run_trustee(trustee)
+    digests = [item.digest for item in servers.ledger.state.deposits.pending.iterate_deposits()]
+    monkeypatch.setattr(servers, "exchange_public_deposits", refuse_upload)
+    servers.open_set()
+    run_trustee(trustee)
+    assert "the upload of 10 deposits to server" in caplog.text and "status 503" in caplog.text
+
+
 def forge_voter(servers):
     """The servers present voter 30's deposit as voter 9's."""
     return replace(servers.summarize_deposit(*servers.create_deposits([30])), voter_index=9)

@@ -426,7 +426,8 @@ class ApiClient:
                     raise
                 raise ConnectionError(f"server {server.name}: {error}") from error
             except aiohttp.ClientConnectorError as error:
-                raise ConnectionError(_describe_connect_error(server, error)) from error
+                location = f"server {server.name} at {server.host}:{server.port}"
+                raise ConnectionError(f"{location}: {describe_connect_error(error)}") from error
             except (aiohttp.ClientError, VerificationError, ConnectionError, UnicodeError) as error:
                 raise ConnectionError(f"server {server.name}: {error}") from error
 
@@ -511,14 +512,13 @@ def _describe_timeout(timeout_s: float, failures: list[str]) -> str:
     return f"no valid response arrived within {timeout_s:g} s; last failures: {causes}"
 
 
-def _describe_connect_error(server: ServerInfo, error: aiohttp.ClientConnectorError) -> str:
+def describe_connect_error(error: aiohttp.ClientConnectorError) -> str:
+    """Return the cause of `error`, without the library's description of its TLS context."""
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
-        cause = "its certificate is not the one in the manifest"
-    elif isinstance(error.os_error, ConnectionRefusedError):
-        cause = "connection refused"
-    else:
-        cause = str(error.os_error) or type(error.os_error).__name__
-    return f"server {server.name} at {server.host}:{server.port}: {cause}"
+        return "its certificate is not the one in the manifest"
+    if isinstance(error.os_error, ConnectionRefusedError):
+        return "connection refused"
+    return str(error.os_error) or type(error.os_error).__name__
 
 
 async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:

@@ -5,16 +5,23 @@ from collections.abc import Container
 from ruvera.ledger.state import ElectionState, Phase
 
 
-def list_awaited_trustees(state: ElectionState) -> list[str]:
-    """Return the names of those who owe a check, a confirmation or a release that is needed."""
+def list_awaited_trustees(
+    state: ElectionState, end_number: int | None = None, set_ids: Container[bytes] | None = None
+) -> list[str]:
+    """Return the names of those who owe a check, a confirmation or a release that is needed.
+
+    If given, only the deposits before `end_number` and the sets in `set_ids` count.
+    """
     if state.is_online_total_final:
         return []
     manifest, pending = state.manifest, state.deposits.pending
     trustees = set(range(manifest.trustee_count))
-    awaited = {trustee for trustee in trustees if not pending.has_found_all_usable(trustee)}
+    awaited = {item for item in trustees if not pending.has_found_all_usable(item, end_number)}
     if len(trustees - awaited) >= manifest.trustee_threshold:
         awaited.clear()
-    for open_set in state.deposits.open_sets.values():
+    for set_id, open_set in state.deposits.open_sets.items():
+        if set_ids is not None and set_id not in set_ids:
+            continue
         is_confirmed = len(open_set.confirmations) >= manifest.trustee_threshold
         steps = open_set.releases if is_confirmed else open_set.confirmations
         awaited |= trustees - {item.trustee for item in steps}

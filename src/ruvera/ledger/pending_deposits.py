@@ -129,11 +129,21 @@ class PendingDeposits:
         groups = self._groups.items()
         return len(self) - sum(len(numbers) for (_, checks), numbers in groups if checks[trustee])
 
-    def has_found_all_usable(self, trustee: int) -> bool:
-        """Return whether `trustee` has checked every deposit, and none as UNUSABLE."""
-        return not self.count_unchecked(trustee) and all(
-            checks[trustee] is not Check.UNUSABLE for _, checks in self._groups
+    def get_end_number(self) -> int:
+        """Return the number after that of the newest deposit, or 0."""
+        number: int = next(reversed(self._deposits), -1)
+        return number + 1
+
+    def has_found_all_usable(self, trustee: int, end_number: int | None = None) -> bool:
+        """Return whether `trustee` has checked all deposits before `end_number` as usable."""
+        end_number = self.get_end_number() if end_number is None else end_number
+        usable_count: int = sum(
+            numbers.bisect_left(end_number)
+            for (_, checks), numbers in self._groups.items()
+            if checks[trustee] in (Check.EXCLUSIVE, Check.FALLBACK)
         )
+        deposit_count: int = self._deposits.bisect_left(end_number)
+        return usable_count == deposit_count
 
     def count_available(self, trustees: Iterable[int]) -> AvailableCounts:
         """Return how many deposits of unreserved voters all of `trustees` have found usable."""

@@ -12,7 +12,7 @@ from ruvera.api import mirror_messages as messages
 from ruvera.api import trustee_messages
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
 from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
-from ruvera.client.api import ApiClient
+from ruvera.client.api import ApiClient, describe_connect_error
 from ruvera.client.rollback import report_checkpoint
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.consensus.mirror_slices import LedgerSlice
@@ -115,6 +115,8 @@ class HttpNetwork:
                 if response.status != HTTPStatus.OK:
                     raise ConnectionError(f"its response has the status {response.status}")
                 return decoder.decode(data)
+        except aiohttp.ClientConnectorError as error:
+            raise ConnectionError(describe_connect_error(error)) from error
         except (aiohttp.ClientError, RuveraError, EOFError, UnicodeError) as error:
             raise ConnectionError(str(error)) from error
 

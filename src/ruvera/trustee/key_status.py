@@ -5,7 +5,7 @@ from enum import StrEnum
 from msgspec import Struct
 
 from ruvera.election.manifest import Manifest
-from ruvera.election.paper import PaperReport
+from ruvera.election.paper import PaperReport, PaperStatus
 from ruvera.ledger.state import ElectionState
 from ruvera.text.count_format import format_count
 
@@ -76,8 +76,9 @@ def describe_turnout(report: TurnoutReport) -> str:
     text = f"{ballots} of {format_count(report.member_count, 'member')}"
     if (paper := report.paper) is None:
         return text
-    paper_ballots = format_count(paper.counted_ballot_count, "paper ballot")
-    return f"{text}, and {paper_ballots} of {format_count(paper.voter_count, 'postal voter')}"
+    paper_ballots = format_count(paper.ballot_count, "paper ballot")
+    text += f", and {paper_ballots} of {format_count(paper.voter_count, 'postal voter')}"
+    return f"{text}, too few to be counted" if paper.status is PaperStatus.TOO_FEW else text
 
 
 def describe_key_status(status: KeyStatus, manifest: Manifest) -> str:
