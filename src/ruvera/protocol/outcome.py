@@ -99,5 +99,6 @@ def build_deposit_message(is_sole_ballot: bool) -> str:
     )
     return (
         f"{introduction} saved once it has a receipt. If you have none in five minutes, "
-        "vote again. You cannot be counted twice."
+        "vote again. You cannot be counted twice. While few members vote, a receipt can take "
+        "until after the close."
     )

@@ -45,9 +45,9 @@ export async function fetchFinalReceipt(
   manifest: Manifest,
   siteUrl: string,
   voterIndex: number,
-): Promise<Receipt | null> {
+): Promise<Receipt | "cancelled" | null> {
   const certificate = await fetchCertificate(manifest, siteUrl);
-  if (!("result" in certificate)) return null;
+  if (!("result" in certificate)) return "cancelled";
   return (await fetchVoter(manifest, siteUrl, certificate, voterIndex))?.receipt ?? null;
 }
 

@@ -1,4 +1,5 @@
 import { equalBytes } from "../bytes.ts";
+import { fetchAgreedCancellation } from "../client/agreement.ts";
 import { fetchFinalReceipt } from "../client/final-lookup.ts";
 import type { Lookup } from "../client/lookup.ts";
 import { sleep } from "../client/timers.ts";
@@ -12,7 +13,7 @@ const LOOKUP_TIMEOUT_MS = 30_000;
 const MAX_DENIAL_AGE_MS = 1000;
 
 /** Whether the ballot of a valid receipt is in the count. A recovery may have dropped it. */
-export type CountVerdict = "counted" | "dropped" | "unchecked";
+export type CountVerdict = "counted" | "dropped" | "cancelled" | "unchecked";
 
 export type ReceiptCheck =
   | { verdict: CountVerdict; receipt: ReceiptView }
@@ -25,11 +26,19 @@ export async function checkCount(
   receipt: Receipt,
 ): Promise<CountVerdict> {
   const { manifest } = lookup;
-  const queryServers = () => lookup.fetchReceipt(receipt.voter_index, LOOKUP_TIMEOUT_MS);
+  const fetchReceipt = () => lookup.fetchReceipt(receipt.voter_index, LOOKUP_TIMEOUT_MS);
+  const queryServers = async () => {
+    const [reason, counted] = await Promise.all([
+      fetchAgreedCancellation(manifest, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)),
+      fetchReceipt().then((item) => item ?? sleep(MAX_DENIAL_AGE_MS).then(fetchReceipt)),
+    ]);
+    return reason === null ? counted : ("cancelled" as const);
+  };
   const counted = await fetchFinalReceipt(manifest, siteUrl, receipt.voter_index)
-    .catch(async () => (await queryServers()) ?? sleep(MAX_DENIAL_AGE_MS).then(queryServers))
+    .catch(queryServers)
     .catch(() => undefined);
   if (counted === undefined) return "unchecked";
+  if (counted === "cancelled") return counted;
   if (!counted || !equalBytes(counted.entry.payload, receipt.entry.payload)) {
     void lookup.reportReceipt(receipt);
   }

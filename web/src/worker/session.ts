@@ -84,7 +84,7 @@ export class VoterSession {
       const receipt = decodeReceipt(view.receipt.fileContent);
       const verdict = await checkCount(this.#lookup, this.siteUrl, receipt);
       this.#showView(
-        verdict === "dropped"
+        verdict === "dropped" || verdict === "cancelled"
           ? { kind: "failure", reason: verdict }
           : { ...view, isUnchecked: verdict === "unchecked" },
       );
