@@ -7,7 +7,9 @@ import pytest
 from click.testing import CliRunner
 
 from ruvera.api.officer_responses import ABANDONMENT_PATH, AbandonmentConsent
+from ruvera.api.responses import DepositStatus
 from ruvera.cli.main import main
+from ruvera.cli.status import _print_deposits
 from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
 from ruvera.client.api import ApiClient, ApiError
 from ruvera.client.electorate_queries import fetch_voted_flags
@@ -99,6 +101,18 @@ async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
         await submission.wait_for_commit(TIMEOUT_S, print)
     output = (await deployment.run_command("status")).output
     assert "Deposits: 0 counted; 10 waiting; awaited trustees: trustee-0, trustee-1," in output
+
+
+@pytest.mark.parametrize(
+    ("has_grace_ended", "expected_text"),
+    [(False, "a set needs 7 more ballots"), (True, "too few for a set")],
+)
+def test_status_asks_for_more_ballots_only_until_the_grace_ends(
+    capsys, has_grace_ended, expected_text
+):
+    deposits = DepositStatus(3, True, 7, [], 0, 0, 0, False)
+    _print_deposits(deposits, is_open=True, has_grace_ended=has_grace_ended)
+    assert capsys.readouterr().out == f"Deposits: 0 counted; 3 waiting; {expected_text}\n"
 
 
 async def test_status_after_the_close_includes_deleted_deposits_in_the_uncounted(deployment):

@@ -100,8 +100,12 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         if any(question.rules.quorum_fraction for question in manifest.questions):
             suffix = f"; a decision needs {describe_quorums(manifest.questions, member_count)}"
         print_line(f"Turnout:  {status.ballot_count:,} of {member_count:,} ({percent:f}%){suffix}")
-    if status.deposits is not None:
-        _print_deposits(status.deposits, is_open=status.phase == "open")
+    if status.deposits is not None and status.phase != "key_generation":
+        _print_deposits(
+            status.deposits,
+            is_open=status.phase == "open",
+            has_grace_ended=status.grace_ended_at_s is not None,
+        )
     if (paper := status.paper) and status.phase != "cancelled":
         ballots = _PAPER_DESCRIPTIONS[paper.status].format(f"{paper.ballot_count:,}")
         print_line(
@@ -129,7 +133,7 @@ def _print_election(manifest: Manifest, status: StatusResponse) -> None:
         )
 
 
-def _print_deposits(deposits: DepositStatus, *, is_open: bool) -> None:
+def _print_deposits(deposits: DepositStatus, *, is_open: bool, has_grace_ended: bool) -> None:
     parts = [f"{deposits.counted_count:,} counted"]
     if deposits.is_abandoned:
         parts.append("the others were abandoned")
@@ -138,7 +142,8 @@ def _print_deposits(deposits: DepositStatus, *, is_open: bool) -> None:
     else:
         parts.append(f"{deposits.uncounted_count:,} uncounted")
     if is_open and deposits.needs_more_ballots:
-        parts.append(f"a set needs {format_count(deposits.missing_ballot_count, 'more ballot')}")
+        ballots = format_count(deposits.missing_ballot_count, "more ballot")
+        parts.append("too few for a set" if has_grace_ended else f"a set needs {ballots}")
     if deposits.awaited_trustees:
         parts.append(f"awaited trustees: {', '.join(deposits.awaited_trustees)}")
     print_line(f"Deposits: {'; '.join(parts)}")
