@@ -38,7 +38,9 @@ class StaleReadings:
         """Return the peers whose last reading is no upper bound of their clock."""
         if not self._step_times_s:
             return set()
-        live_servers = set(self._context.replica.live_servers)
+        replica = self._context.replica
+        # Without a quorum, the list is that of a past leader.
+        live_servers = set(replica.live_servers if replica.is_live else ())
         return {
             server
             for server, requested_at_s in self._request_times_s.items()
