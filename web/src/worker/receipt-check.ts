@@ -10,6 +10,7 @@ import { describeReceipt, type ReceiptView } from "./views.ts";
 // A receipt with the signatures of 1,000 servers has about 95 KB.
 const MAX_RECEIPT_BYTES = 1024 * 1024;
 const LOOKUP_TIMEOUT_MS = 30_000;
+const CANCELLATION_TIMEOUT_MS = 10_000;
 const MAX_DENIAL_AGE_MS = 1000;
 
 /** Whether the ballot of a valid receipt is in the count. A recovery may have dropped it. */
@@ -26,16 +27,15 @@ export async function checkCount(
   receipt: Receipt,
 ): Promise<CountVerdict> {
   const { manifest } = lookup;
-  const fetchReceipt = () => lookup.fetchReceipt(receipt.voter_index, LOOKUP_TIMEOUT_MS);
-  const queryServers = async () => {
-    const [reason, counted] = await Promise.all([
-      fetchAgreedCancellation(manifest, AbortSignal.timeout(LOOKUP_TIMEOUT_MS)),
-      fetchReceipt().then((item) => item ?? sleep(MAX_DENIAL_AGE_MS).then(fetchReceipt)),
-    ]);
-    return reason === null ? counted : ("cancelled" as const);
+  const queryServers = () => lookup.fetchReceipt(receipt.voter_index, LOOKUP_TIMEOUT_MS);
+  // The servers of a cancelled election refuse every look-up.
+  const detectCancellation = async () => {
+    const signal = AbortSignal.timeout(CANCELLATION_TIMEOUT_MS);
+    return (await fetchAgreedCancellation(manifest, signal)) === null ? undefined : "cancelled";
   };
   const counted = await fetchFinalReceipt(manifest, siteUrl, receipt.voter_index)
-    .catch(queryServers)
+    .catch(async () => (await queryServers()) ?? sleep(MAX_DENIAL_AGE_MS).then(queryServers))
+    .catch(detectCancellation)
     .catch(() => undefined);
   if (counted === undefined) return "unchecked";
   if (counted === "cancelled") return counted;
