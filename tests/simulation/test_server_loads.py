@@ -6,6 +6,7 @@ import pytest
 
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
 from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.liveness import Ping, Pong
 from ruvera.node.server_loads import IDLE_LOAD, LoadReport
 from ruvera.protocol import frames
@@ -36,7 +37,7 @@ def test_only_busy_servers_report_and_their_reports_expire(election):
     for node in election.world.list_programs():
         assert node.context.loads.get_load(3) == pytest.approx(0.9, abs=0.05)
     reports.clear()
-    election.world.run_for(3)
+    election.world.run_for(1.5)
     assert sorted(receiver for _, receiver, _ in reports) == [0, 1, 2, *range(4, 12)]
     cpu_shares[3] = 0.0
     election.world.run_for(9)
@@ -52,6 +53,23 @@ def test_holders_have_spare_cpu_time_and_span_three_regions(election):
     assert all(sample[0] % 4 for sample in samples)
     counts = Counter(server in busy_servers for sample in samples for server in sample)
     assert counts[True] < counts[False] / 10
+
+
+def test_among_saturated_servers_one_that_lags_gets_the_least_work(election):
+    set_loads(election, dict.fromkeys(set(ALL_SERVERS) - {4}, 1.0), lag_s=0.03)
+    set_loads(election, {4: 1.0}, lag_s=0.4)
+    counts = Counter(get_node(election, 0).placement.select_coordinator([0]) for _ in range(300))
+    assert counts[4] < 15
+
+
+@pytest.mark.parametrize(("cpu_share", "is_reduced"), [(0.6, False), (1.0, True)])
+def test_gateway_without_lag_admits_fewer_casts_if_all_are_saturated(
+    election, cpu_share, is_reduced
+):
+    RawDevice(election, 0, create_open(election, 0))
+    set_loads(election, {0: 0.9})
+    set_loads(election, dict.fromkeys(range(1, 12), cpu_share), lag_s=0.1)
+    assert get_node(election, 0).gateway.load.limit.admits_voter(MIN_LIMIT) != is_reduced
 
 
 def test_busy_server_rarely_coordinates(election):

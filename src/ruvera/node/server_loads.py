@@ -24,15 +24,18 @@ from ruvera.serialization import Record
 # Loads are shares of a core. All servers below IDLE_LOAD count as equal.
 IDLE_LOAD = 0.4
 BUSY_LOAD = 0.7
+SATURATED_LOAD = 0.85
+SATURATED_LAG_S = 0.08
 # A saturated server's lag adds this much for each second, so that it differs from a full one.
 LOAD_PER_LAG_S = 2.0
 MAX_LAG_MS = 600
-# A server's share of new work is proportional to the square of its distance from this load.
-ZERO_WEIGHT_LOAD = 1.1
-MIN_SPARE_LOAD = 0.05
+ZERO_WEIGHT_CPU_SHARE = 1.1
+# This lag quarters a weight. One late holder or coordinator delays a whole cluster.
+WEIGHT_LAG_MS = 60
 # A request, its job, its fsync and its reply each wait, and the slowest of five servers counts.
 LAGS_PER_EXCHANGE = 10
-MIN_REPORT_INTERVAL_S = 3 * PEER_TIMEOUT_S
+MIN_REPORT_INTERVAL_S = 1.5 * PEER_TIMEOUT_S
+MIN_REPORT_LIFETIME_S = 5 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
 
 
@@ -47,12 +50,18 @@ class LoadReport(Record, frozen=True, tag="load_report"):
         """The load, which exceeds 1 on a saturated server."""
         return max(self.cpu_percent / 100 + LOAD_PER_LAG_S * self.lag_ms / 1000, IDLE_LOAD)
 
+    @property
+    def weight(self) -> float:
+        """The sender's relative share of new work."""
+        spare_share = ZERO_WEIGHT_CPU_SHARE - max(self.cpu_percent / 100, IDLE_LOAD)
+        return (spare_share / (1 + self.lag_ms / WEIGHT_LAG_MS)) ** 2
+
 
 _IDLE_REPORT = LoadReport(0, 0)
 
 
 class ServerLoads:
-    """The driver calls `record_sample` on every tick.
+    """The gateway calls `record_sample`, on every tick while this server is above IDLE_LOAD.
 
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
     one that a quarter of the servers and more than f reach.
@@ -71,6 +80,7 @@ class ServerLoads:
         # Each report above IDLE_LOAD with its expiry.
         self._reports: dict[int, tuple[LoadReport, float]] = {}
         self._loads: dict[int, float] = {}
+        self._weights: dict[int, float] = {}
         self._sent_count = 0.0
         self._next_summary_s = 0.0
         runtime.subscribe(LoadReport, self._handle_report)
@@ -89,6 +99,11 @@ class ServerLoads:
     def is_busy(self) -> bool:
         """Whether optional work would delay voters, on this server or on the others."""
         return max(self.own_load, self.mean_load) >= BUSY_LOAD
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether further voters would only lengthen the queues of the servers' event loops."""
+        return self.mean_load >= SATURATED_LOAD and self.lag_s >= SATURATED_LAG_S
 
     def extend_timeout_s(self, timeout_s: float) -> float:
         """Return `timeout_s` plus the queueing of an exchange, in which a retry only adds work."""
@@ -131,11 +146,8 @@ class ServerLoads:
             self._summarize_reports(now_s)
 
     def _list_weights(self, servers: Sequence[int]) -> list[float]:
-        get_load = self._loads.get
-        return [
-            max(ZERO_WEIGHT_LOAD - get_load(server, IDLE_LOAD), MIN_SPARE_LOAD) ** 2
-            for server in servers
-        ]
+        get_weight, idle_weight = self._weights.get, _IDLE_REPORT.weight
+        return [get_weight(server, idle_weight) for server in servers]
 
     def _send_reports(self, report: LoadReport) -> None:
         own_index, first_offset = self._runtime.server_index, ceil(self._sent_count)
@@ -148,14 +160,15 @@ class ServerLoads:
     def _handle_report(self, sender: int, report: LoadReport) -> None:
         if report.load > IDLE_LOAD:
             # A saturated server's ticks are late, so its report outlives one interval.
-            self._reports[sender] = report, self._runtime.get_monotonic_s() + 2 * self._interval_s
-            self._loads[sender] = report.load
+            lifetime_s = max(2 * self._interval_s, MIN_REPORT_LIFETIME_S)
+            self._reports[sender] = report, self._runtime.get_monotonic_s() + lifetime_s
+            self._loads[sender], self._weights[sender] = report.load, report.weight
         elif self._reports.pop(sender, None):
-            del self._loads[sender]
+            del self._loads[sender], self._weights[sender]
 
     def _summarize_reports(self, now_s: float) -> None:
         for server in [key for key, (_, end_s) in self._reports.items() if end_s <= now_s]:
-            del self._reports[server], self._loads[server]
+            del self._reports[server], self._loads[server], self._weights[server]
         own_index = self._runtime.server_index
         self.mean_load = self.get_mean_load(self._replica.live_servers or [own_index])
         lags_ms = nlargest(self._lag_rank, (item.lag_ms for item, _ in self._reports.values()))

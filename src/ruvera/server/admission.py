@@ -1,11 +1,13 @@
 """Measures event loop lag, and refuses the connections that the process cannot afford."""
 
+import os
 import resource
 import socket
 import struct
 import sys
 import time
 from collections.abc import Callable
+from functools import cache
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
@@ -60,8 +62,13 @@ def read_busy_time_s() -> float:
     """Return for how long this thread has run or, on Linux, also waited for a core."""
     if sys.platform != "linux":
         return time.thread_time()
-    with open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
-        return sum(map(int, file.read(64).split()[:2])) / 1e9
+    run_ns, wait_ns, _ = os.pread(_open_scheduler_statistics(), 64, 0).split()
+    return (int(run_ns) + int(wait_ns)) / 1e9
+
+
+@cache
+def _open_scheduler_statistics() -> int:
+    return os.open("/proc/thread-self/schedstat", os.O_RDONLY)
 
 
 class AdmissionControl:
@@ -86,7 +93,6 @@ class AdmissionControl:
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = runtime.get_monotonic_s()
         self._get_busy_time_s = get_busy_time_s
-        self._busy_time_s = get_busy_time_s()
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
         self._throttle_rate = UNTHROTTLED_RATE
         self._throttle_tokens = dict.fromkeys(ClientKind, UNTHROTTLED_RATE)
@@ -128,9 +134,7 @@ class AdmissionControl:
         lag_s = min(max(elapsed_s - delay_s, self._get_job_delay_s()), MAX_LAG_SAMPLE_S)
         load = self._gateway.load
         load.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - load.event_loop_lag_s)
-        busy_time_s = self._get_busy_time_s()
-        load.record_busy_time(busy_time_s - self._busy_time_s, elapsed_s)
-        self._busy_time_s = busy_time_s
+        load.sample_cpu(self._get_busy_time_s)
         self._throttle_rate = rate = min(
             self._gateway.get_max_connection_rate(),
             THROTTLE_RELEASE_FACTOR * self._throttle_rate,

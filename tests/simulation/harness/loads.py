@@ -10,10 +10,12 @@ SETTLING_TIME_S = 9
 
 def set_loads(election, cpu_shares, lag_s=0.0):
     """Keep reporting `cpu_shares`, a mutable map by server. Return it once all servers know."""
+    busy_times_s = dict.fromkeys(cpu_shares, 0.0)
 
     def record_sample(server, load):
         load.event_loop_lag_s = lag_s
-        load.record_busy_time(cpu_shares[server] * TICK_INTERVAL_S, TICK_INTERVAL_S)
+        busy_times_s[server] += cpu_shares[server] * TICK_INTERVAL_S
+        load.sample_cpu(lambda: busy_times_s[server])
 
     for server in cpu_shares:
         node = election.world.hosts[server].program

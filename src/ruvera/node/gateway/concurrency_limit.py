@@ -10,6 +10,8 @@ MIN_LIMIT = 60
 MAX_LIMIT = 3000
 DECREASE_FACTOR = 0.93
 INCREASE_FACTOR = 1.03
+# The reports of the other servers are seconds old, so a faster decrease would overshoot.
+SATURATED_DECREASE_FACTOR = 0.985
 # A backlog that drains within 0.6 s is a burst, not overload.
 MIN_CONGESTED_SAMPLE_COUNT = 3
 FAST_RECOVERY_SAMPLE_COUNT = 15
@@ -42,6 +44,11 @@ class ConcurrencyLimit:
             self._limit = min(MAX_LIMIT, FAST_INCREASE_FACTOR * self._limit)
         elif not is_congested:
             self._limit = min(MAX_LIMIT, INCREASE_FACTOR * self._limit + 1)
+
+    def record_saturation(self, voter_count: int, min_limit: int) -> None:
+        """Take a sample in which all servers lack CPU time, even if this one has no lag now."""
+        self._congested_count = self._clear_count = 0
+        self._limit = max(min_limit, SATURATED_DECREASE_FACTOR * min(self._limit, voter_count + 1))
 
     def admits_voter(self, voter_count: int) -> bool:
         """Return whether to serve a connected device beside `voter_count` others."""

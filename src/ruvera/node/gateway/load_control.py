@@ -1,7 +1,7 @@
 """Adapts a gateway's concurrency limit and heartbeat interval to the lag of the servers."""
 
-from collections.abc import Mapping
-from math import exp
+from collections.abc import Callable, Mapping
+from math import exp, inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import heartbeats
@@ -10,7 +10,7 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.server_loads import BUSY_LOAD
+from ruvera.node.server_loads import BUSY_LOAD, IDLE_LOAD
 from ruvera.node.timing import ROUND_TIMEOUT_S
 
 CONGESTED_LAG_S = 0.08
@@ -20,9 +20,12 @@ MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
 # On all gateways together. Slow servers would let the clusters of more voters time out.
 MIN_TOTAL_VOTER_COUNT = 4 * MIN_LIMIT
 MIN_VOTER_COUNT = 6
+# One roster. A gateway without spare CPU time must be able to shed the rest.
+MIN_SATURATED_SURGE_LIMIT = 24
 # The lag of a large cluster's leader delays every voter, so it sheds its own voters first.
 LEADER_CONGESTED_LAG_S = CONGESTED_LAG_S / 4
 CPU_SHARE_WINDOW_S = 1.5
+IDLE_SAMPLE_INTERVAL_S = CPU_SHARE_WINDOW_S / 3
 # An open page moves if this server's load is over MIN_LOAD_DIFFERENCE above the mean. It casts
 # about 15 s later, so a greater REFERRAL_GAIN would make the loads oscillate.
 MIN_LOAD_DIFFERENCE = 0.05
@@ -31,7 +34,7 @@ MAX_REFERRAL_SHARE = 0.7
 
 
 class LoadControl:
-    """On every tick, the driver sets `event_loop_lag_s` and calls `record_busy_time`."""
+    """On every tick, the driver sets `event_loop_lag_s` and calls `sample_cpu`."""
 
     def __init__(
         self,
@@ -42,7 +45,8 @@ class LoadControl:
         admitted: Mapping[bytes, Cast],
     ) -> None:
         self.event_loop_lag_s = 0.0
-        self._cpu_share = 0.0
+        self._cpu_share = self._busy_time_s = 0.0
+        self._last_sample_s = -inf
         self.heartbeat_policy = heartbeats.HeartbeatPolicy()
         self.limit = ConcurrencyLimit()
         self._context = context
@@ -62,12 +66,17 @@ class LoadControl:
         is_endorser = self._context.runtime.server_index in replica.surge_endorsers
         return (replica.is_leader or is_endorser) and self._placement.is_exempt()
 
-    def record_busy_time(self, busy_s: float, elapsed_s: float) -> None:
-        """Record that the event loop was busy for `busy_s` of the last `elapsed_s`."""
-        if elapsed_s > 0:
+    def sample_cpu(self, get_busy_time_s: Callable[[], float]) -> None:
+        """Update this server's load. `get_busy_time_s` returns the event loop's total so far."""
+        loads, now_s = self._context.loads, self._context.runtime.get_monotonic_s()
+        elapsed_s = now_s - self._last_sample_s
+        if elapsed_s > (0 if loads.own_load > IDLE_LOAD else IDLE_SAMPLE_INTERVAL_S):
+            busy_time_s = get_busy_time_s()
+            cpu_share = (busy_time_s - self._busy_time_s) / elapsed_s
             weight = 1 - exp(-elapsed_s / CPU_SHARE_WINDOW_S)
-            self._cpu_share += weight * (busy_s / elapsed_s - self._cpu_share)
-        self._context.loads.record_sample(self._cpu_share, self.event_loop_lag_s)
+            self._cpu_share += weight * (cpu_share - self._cpu_share)
+            self._last_sample_s, self._busy_time_s = now_s, busy_time_s
+            loads.record_sample(self._cpu_share, self.event_loop_lag_s)
 
     def select_referral(self) -> int | None:
         """Return a less loaded gateway for a page that has just opened, or None to keep it."""
@@ -98,6 +107,8 @@ class LoadControl:
         voter_count, lag_s = len(self._admitted), self.event_loop_lag_s
         if self.is_shedding_voters():
             self.limit.record_sample(voter_count, lag_s > LEADER_CONGESTED_LAG_S, min_limit=1)
+        elif self._context.loads.is_saturated and lag_s <= CONGESTED_LAG_S:
+            self.limit.record_saturation(voter_count, self._get_min_limit())
         else:
             # The ledger's view also covers queues in the network, on the disk and at the leader.
             is_exempt = voter_count <= MIN_SURGE_VOTER_COUNT and self._placement.is_surging()
@@ -116,6 +127,7 @@ class LoadControl:
 
     def _get_min_limit(self) -> int:
         if self._placement.is_surging():
-            return MIN_LIMIT
+            is_short = self._context.loads.own_load >= 1 or self._context.loads.is_saturated
+            return MIN_SATURATED_SURGE_LIMIT if is_short else MIN_LIMIT
         share = MIN_TOTAL_VOTER_COUNT // max(len(self._context.replica.live_servers), 1)
         return min(max(share, MIN_VOTER_COUNT), MIN_LIMIT)

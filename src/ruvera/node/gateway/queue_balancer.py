@@ -10,6 +10,7 @@ from msgspec import Meta
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.admission_queue import AdmissionQueue
 from ruvera.node.gateway.cast import Cast
+from ruvera.node.server_loads import SATURATED_LOAD
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.serialization import Index, Record
 
@@ -19,7 +20,6 @@ MAX_MOVES_PER_REPLY = 16
 MIN_LEAD_S = PEER_TIMEOUT_S / 2
 MIN_LEAD_SHARE = 0.15
 # Without spare CPU time, a move only restores the order, and its handshake reduces the goodput.
-SATURATED_MEAN_LOAD = 0.85
 MIN_SATURATED_LEAD_S = 10 * PEER_TIMEOUT_S
 
 
@@ -76,7 +76,7 @@ class QueueBalancer:
             cast.session.redirect(server_index=sender)
 
     def _get_min_lead_s(self) -> float:
-        is_saturated = self._context.loads.mean_load >= SATURATED_MEAN_LOAD
+        is_saturated = self._context.loads.mean_load >= SATURATED_LOAD
         return MIN_SATURATED_LEAD_S if is_saturated else MIN_LEAD_S
 
 
