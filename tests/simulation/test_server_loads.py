@@ -72,6 +72,23 @@ def test_gateway_without_lag_admits_fewer_casts_if_all_are_saturated(
     assert get_node(election, 0).gateway.load.limit.admits_voter(MIN_LIMIT) != is_reduced
 
 
+@pytest.mark.parametrize(
+    ("stalled_servers", "expected_count"), [((), 0), ((1, 2), 0), ((0,), 1), ((1, 2, 3), 1)]
+)
+def test_deposit_is_requested_at_once_for_30_s_after_stalls(
+    election, stalled_servers, expected_count
+):
+    set_loads(election, dict.fromkeys(ALL_SERVERS, 0.1))
+    for server in stalled_servers:
+        get_node(election, server).gateway.load.record_lag(2.0)
+    for voter, delay_s, count in [(0, 3, expected_count), (1, 35, 0)]:
+        election.world.run_for(delay_s)
+        device = RawDevice(election, 0, election.create_hello(voter))
+        election.world.run_for(0.1)
+        assert sum(isinstance(item, frames.DepositRequest) for item in device.received) == count
+        device.send_frame(create_open(election, voter))  # This ends the session.
+
+
 def test_busy_server_rarely_coordinates(election):
     set_loads(election, {4: 0.95})
     counts = Counter(get_node(election, 0).placement.select_coordinator([0]) for _ in range(300))

@@ -184,7 +184,7 @@ class ReadBarrier:
 
     def _resend_request(self, request_id: int) -> None:
         context, barrier = self._context, self._barriers.get(request_id)
-        if barrier is not None and (barrier.callbacks or barrier.started_s > self._confirmed_at_s):
+        if barrier and (barrier.callbacks or barrier.started_s > self.witnesses.barrier_started_s):
             servers = [server for server in context.live_servers if server not in barrier.replies]
             for server in servers:
                 self._probe_server(server)

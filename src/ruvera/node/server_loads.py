@@ -9,7 +9,7 @@ See journal/decisions/load-shedding.md.
 from collections.abc import Iterable, Sequence
 from heapq import nlargest
 from itertools import islice
-from math import ceil
+from math import ceil, inf
 from statistics import fmean
 from typing import Annotated
 
@@ -37,18 +37,29 @@ LAGS_PER_EXCHANGE = 10
 MIN_REPORT_INTERVAL_S = 1.5 * PEER_TIMEOUT_S
 MIN_REPORT_LIFETIME_S = 5 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
+MIN_STALL_S = PEER_TIMEOUT_S / 2
+STALL_MEMORY_S = 30 * PEER_TIMEOUT_S
 
 
 class LoadReport(Record, frozen=True, tag="load_report"):
-    """The share of the time in which the sender's event loop was busy, and that loop's lag."""
+    """The share of the time in which the sender's event loop was busy, and that loop's lag.
+
+    `has_stalled` is true for STALL_MEMORY_S after one timer was late by MIN_STALL_S.
+    """
 
     cpu_percent: Annotated[int, Meta(ge=0, le=100)]
     lag_ms: Annotated[int, Meta(ge=0, le=MAX_LAG_MS)]
+    has_stalled: bool = False
 
     @property
     def load(self) -> float:
         """The load, which exceeds 1 on a saturated server."""
         return max(self.cpu_percent / 100 + LOAD_PER_LAG_S * self.lag_ms / 1000, IDLE_LOAD)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether this says no more than the absence of a report."""
+        return self.load <= IDLE_LOAD and not self.has_stalled
 
     @property
     def weight(self) -> float:
@@ -61,15 +72,17 @@ _IDLE_REPORT = LoadReport(0, 0)
 
 
 class ServerLoads:
-    """The gateway calls `record_sample`, on every tick while this server is above IDLE_LOAD.
+    """The gateway calls `record_sample`, on every tick while `is_reporting`.
 
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
-    one that a quarter of the servers and more than f reach.
+    one that a quarter of the servers and more than f reach. `has_stalls` follows the same rule.
     """
 
     def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
         self.mean_load = IDLE_LOAD
         self.lag_s = 0.0
+        self.has_stalls = False
+        self._stall_expiry_s = -inf
         self._runtime = runtime
         self._replica = replica
         self._server_count = server_count = manifest.server_count
@@ -77,7 +90,7 @@ class ServerLoads:
         self._interval_s = max(
             MIN_REPORT_INTERVAL_S, server_count / MAX_REPORTS_PER_TICK * TICK_INTERVAL_S
         )
-        # Each report above IDLE_LOAD with its expiry.
+        # Each report that is not idle, with its expiry.
         self._reports: dict[int, tuple[LoadReport, float]] = {}
         self._loads: dict[int, float] = {}
         self._weights: dict[int, float] = {}
@@ -87,8 +100,13 @@ class ServerLoads:
 
     @property
     def has_reports(self) -> bool:
-        """Whether any server is above IDLE_LOAD."""
+        """Whether any server is above IDLE_LOAD, or has stalled."""
         return bool(self._loads)
+
+    @property
+    def is_reporting(self) -> bool:
+        """Whether this server is above IDLE_LOAD, or has stalled."""
+        return self._runtime.server_index in self._loads
 
     @property
     def own_load(self) -> float:
@@ -133,13 +151,20 @@ class ServerLoads:
             return self._runtime.rng.choice(servers)
         return self._runtime.rng.choices(servers, self._list_weights(servers))[0]
 
+    def record_timer_delay(self, delay_s: float) -> None:
+        """Record that one timer was late by `delay_s`."""
+        if delay_s >= MIN_STALL_S:
+            self.has_stalls = True
+            self._stall_expiry_s = self._runtime.get_monotonic_s() + STALL_MEMORY_S
+
     def record_sample(self, cpu_share: float, lag_s: float) -> None:
         """Record this server's smoothed measurements, and send the reports that are due."""
         runtime = self._runtime
         lag_ms = min(max(round(1000 * lag_s), 0), MAX_LAG_MS)
-        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms)
+        has_stalled = runtime.get_monotonic_s() < self._stall_expiry_s
+        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_stalled)
         self._handle_report(runtime.server_index, report)
-        if report.load > IDLE_LOAD:
+        if not report.is_idle:
             self._send_reports(report)
         if (now_s := runtime.get_monotonic_s()) >= self._next_summary_s:
             self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
@@ -158,7 +183,7 @@ class ServerLoads:
             self._runtime.broadcast(sorted(receivers), report)
 
     def _handle_report(self, sender: int, report: LoadReport) -> None:
-        if report.load > IDLE_LOAD:
+        if not report.is_idle:
             # A saturated server's ticks are late, so its report outlives one interval.
             lifetime_s = max(2 * self._interval_s, MIN_REPORT_LIFETIME_S)
             self._reports[sender] = report, self._runtime.get_monotonic_s() + lifetime_s
@@ -175,3 +200,5 @@ class ServerLoads:
         own_report, _ = self._reports.get(own_index, (_IDLE_REPORT, 0.0))
         common_lag_ms = lags_ms[-1] if len(lags_ms) == self._lag_rank else 0
         self.lag_s = max(own_report.lag_ms, common_lag_ms) / 1000
+        stall_count = sum(item.has_stalled for item, _ in self._reports.values())
+        self.has_stalls = own_report.has_stalled or stall_count >= self._lag_rank

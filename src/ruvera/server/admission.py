@@ -32,9 +32,6 @@ THROTTLE_RELEASE_FACTOR = 2**TICK_INTERVAL_S
 # Each kind of reader has this share of the devices' rate, so that no kind can starve another.
 READER_RATE_SHARE = 0.25
 READER_BURST_WINDOW_S = 10.0
-LAG_SMOOTHING_FACTOR = 0.25
-# One long stall, such as a paused process, is not sustained overload.
-MAX_LAG_SAMPLE_S = 0.6
 
 # The field tcpi_last_data_recv of Linux's struct tcp_info.
 _LAST_DATA_RECEIVED_MS = struct.Struct("52xI")
@@ -131,10 +128,8 @@ class AdmissionControl:
         self._last_sample_s += elapsed_s
         self._schedule_sample()
         # The queue of the workers delays voters as the queue of the event loop does.
-        lag_s = min(max(elapsed_s - delay_s, self._get_job_delay_s()), MAX_LAG_SAMPLE_S)
-        load = self._gateway.load
-        load.event_loop_lag_s += LAG_SMOOTHING_FACTOR * (lag_s - load.event_loop_lag_s)
-        load.sample_cpu(self._get_busy_time_s)
+        self._gateway.load.record_lag(max(elapsed_s - delay_s, self._get_job_delay_s()))
+        self._gateway.load.sample_cpu(self._get_busy_time_s)
         self._throttle_rate = rate = min(
             self._gateway.get_max_connection_rate(),
             THROTTLE_RELEASE_FACTOR * self._throttle_rate,

@@ -77,6 +77,9 @@ class CastDeposit:
             self._send_request()
             return
         clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
+        if self._context.loads.has_stalls:
+            # This gateway and the next may both stall until the member has left.
+            due_s = self._arrival.started_s
         if clock.period is frames.Period.GRACE:
             spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S
             due_s = min(due_s, self._context.runtime.get_monotonic_s() + spare_s)

@@ -10,10 +10,13 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT, ConcurrencyLimit
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.server_loads import BUSY_LOAD, IDLE_LOAD
+from ruvera.node.server_loads import BUSY_LOAD
 from ruvera.node.timing import ROUND_TIMEOUT_S
 
 CONGESTED_LAG_S = 0.08
+LAG_SMOOTHING_FACTOR = 0.25
+# One long stall, such as a paused process, is not sustained overload.
+MAX_LAG_SAMPLE_S = 0.6
 # In a surge, lag in the ledger often comes from a relay or the leader, and fewer voters than this
 # would leave the other servers idle.
 MIN_SURGE_VOTER_COUNT = 2 * MIN_LIMIT
@@ -34,7 +37,7 @@ MAX_REFERRAL_SHARE = 0.7
 
 
 class LoadControl:
-    """On every tick, the driver sets `event_loop_lag_s` and calls `sample_cpu`."""
+    """On every tick, the driver calls `record_lag` and `sample_cpu`."""
 
     def __init__(
         self,
@@ -66,11 +69,17 @@ class LoadControl:
         is_endorser = self._context.runtime.server_index in replica.surge_endorsers
         return (replica.is_leader or is_endorser) and self._placement.is_exempt()
 
+    def record_lag(self, lag_s: float) -> None:
+        """Record how late the driver's timer is, or how long a job has waited for a worker."""
+        self._context.loads.record_timer_delay(lag_s)
+        error_s = min(lag_s, MAX_LAG_SAMPLE_S) - self.event_loop_lag_s
+        self.event_loop_lag_s += LAG_SMOOTHING_FACTOR * error_s
+
     def sample_cpu(self, get_busy_time_s: Callable[[], float]) -> None:
         """Update this server's load. `get_busy_time_s` returns the event loop's total so far."""
         loads, now_s = self._context.loads, self._context.runtime.get_monotonic_s()
         elapsed_s = now_s - self._last_sample_s
-        if elapsed_s > (0 if loads.own_load > IDLE_LOAD else IDLE_SAMPLE_INTERVAL_S):
+        if elapsed_s > (0 if loads.is_reporting else IDLE_SAMPLE_INTERVAL_S):
             busy_time_s = get_busy_time_s()
             cpu_share = (busy_time_s - self._busy_time_s) / elapsed_s
             weight = 1 - exp(-elapsed_s / CPU_SHARE_WINDOW_S)
