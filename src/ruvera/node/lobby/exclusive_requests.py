@@ -5,6 +5,7 @@ deposit has waited too long. Only the root does so, since every lobby would fill
 """
 
 from collections import deque
+from math import inf
 
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node import timing
@@ -14,6 +15,9 @@ from ruvera.node.lobby.messages import RequestExclusiveDeposit, Ticket
 
 # The other half of a cast's deadline is for ten more casts and their set.
 TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
+# While a fallback waits and no cluster has opened for this long, the next casts will probably end
+# in a set anyway. See journal/decisions/reserve-turnover.md.
+SLOW_TRAFFIC_TURNOVER_AGE_S = 30.0
 # The last reserve waits for the end of the grace, so it must consist of the last casts.
 CLOSING_TURNOVER_AGE_S = 15.0
 # A slow device would delay its clustermates, and needs only one round trip for a deposit.
@@ -33,6 +37,8 @@ class ExclusiveRequests:
         self._expiry_times_s: dict[int, float] = {}  # by voter index
         # Each monotonic time at which the ledger had more deposits, and the next number then.
         self._samples: deque[tuple[float, int]] = deque()
+        self._cluster_count = 0
+        self._last_cluster_s = -inf
 
     def is_requested(self, voter_index: int) -> bool:
         """Return whether this lobby awaits the deposit of `voter_index`."""
@@ -56,9 +62,11 @@ class ExclusiveRequests:
         return True
 
     def check_timers(self) -> None:
-        """Record the deposits' ages. Call it on every tick, since the root moves."""
-        samples, next_number = self._samples, self._context.state.deposits.recorded_count
-        now_s = self._context.runtime.get_monotonic_s()
+        """Date the deposits and the last cluster. Call it on every tick, since the root moves."""
+        state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+        samples, next_number = self._samples, state.deposits.recorded_count
+        if state.opened_cluster_count != self._cluster_count:
+            self._cluster_count, self._last_cluster_s = state.opened_cluster_count, now_s
         if not samples or samples[-1][1] != next_number:
             samples.append((now_s, next_number))
         while len(samples) > 1 and now_s - samples[1][0] >= TURNOVER_AGE_S:
@@ -66,17 +74,25 @@ class ExclusiveRequests:
         self._remove_finished_requests()
 
     def _is_set_due(self) -> bool:
-        oldest = next(self._context.state.deposits.pending.iterate_deposits(), None)
+        pending = self._context.state.deposits.pending
+        oldest = next(pending.iterate_deposits(), None)
         if oldest is None:
             return False
         now_s = self._context.runtime.get_monotonic_s()
         recorded_s = next(
             (time_s for time_s, next_number in self._samples if oldest.number < next_number), now_s
         )
-        is_closing = self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S
-        return now_s - recorded_s >= (CLOSING_TURNOVER_AGE_S if is_closing else TURNOVER_AGE_S)
+        age_s = now_s - recorded_s
+        if self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S:
+            return age_s >= CLOSING_TURNOVER_AGE_S
+        return age_s >= TURNOVER_AGE_S or (
+            min(age_s, now_s - self._last_cluster_s) >= SLOW_TRAFFIC_TURNOVER_AGE_S
+            and pending.fallback_count > 0
+        )
 
     def _remove_finished_requests(self) -> None:
+        if not self._expiry_times_s:
+            return
         state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
         self._expiry_times_s = {
             voter: expires_s
