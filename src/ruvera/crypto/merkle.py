@@ -36,10 +36,12 @@ def iterate_proof_nodes(indexes: Iterable[int], size: int) -> Iterator[tuple[int
     """Yield the height and node index of each hash in the multiproof of the leaves `indexes`."""
     nodes = dict.fromkeys(sorted(indexes))
     for height in range((size - 1).bit_length()):
+        parents: dict[int, None] = {}
         for node_index in nodes:
+            parents[node_index >> 1] = None
             if (sibling_index := node_index ^ 1) not in nodes and sibling_index << height < size:
                 yield height, sibling_index
-        nodes = {node_index >> 1: None for node_index in nodes}
+        nodes = parents
 
 
 def compute_levels_size(size: int, hash_size: int) -> int:
@@ -123,11 +125,22 @@ class MerkleTree:
 
     def prove_inclusion(self, index: int, size: int) -> bytes:
         """Return the proof that the leaf at `index` is under `get_root(size)`."""
-        self._check_size(size)
         if not 0 <= index < size:
             raise IndexError(f"leaf index {index} is outside a tree of size {size}")
-        nodes = iterate_proof_nodes([index], size)
-        return b"".join([self.get_subtree_root(*node, size) for node in nodes])
+        return self.prove_leaves([index], size)
+
+    def prove_leaves(self, indexes: Iterable[int], size: int) -> bytes:
+        """Return the multiproof of `indexes`, which are all under `size`, for `get_root(size)`."""
+        self._check_size(size)
+        levels, hash_size = self._levels, self._hash_size
+        return b"".join(
+            [
+                levels[height][index * hash_size : (index + 1) * hash_size]
+                if (index + 1) << height <= size
+                else self._hash_range(index << height, size)
+                for height, index in iterate_proof_nodes(indexes, size)
+            ]
+        )
 
     def get_subtree_root(self, height: int, node_index: int, size: int) -> bytes:
         """Return the node at `height` and `node_index` in the tree of the first `size` leaves."""

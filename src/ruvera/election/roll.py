@@ -40,7 +40,7 @@ _MAGIC = b"RUVEROLL"
 _HEADER = struct.Struct(f">8sII{ELECTION_ID_SIZE}s")
 _BLOCK_HEIGHT = 3
 _BLOCK_SIZE = 1 << _BLOCK_HEIGHT
-_BLOCK_BYTES = _BLOCK_SIZE * PUBLIC_KEY_SIZE
+BLOCK_BYTES = _BLOCK_SIZE * PUBLIC_KEY_SIZE
 KEYS_PER_TASK = 5_000
 _MIN_TASKS_PER_PROCESS = 8
 # Further processes cost memory and save little, because the rest of an import is serial.
@@ -86,8 +86,8 @@ class Roll:
 
     def rehash_keys(self) -> MerkleTree:
         """Return a newly computed tree over the blocks of keys, in 4 bytes of memory a key."""
-        offsets = range(0, len(self._keys), _BLOCK_BYTES)
-        blocks = (bytes(self._keys[offset : offset + _BLOCK_BYTES]) for offset in offsets)
+        offsets = range(0, len(self._keys), BLOCK_BYTES)
+        blocks = (bytes(self._keys[offset : offset + BLOCK_BYTES]) for offset in offsets)
         return MerkleTree(map(_hash_block, blocks), ROLL_HASH_SIZE)
 
     def write(self, path: Path) -> None:
@@ -97,9 +97,8 @@ class Roll:
 
     def get_public_key(self, voter_index: int) -> bytes:
         """Return the key of `voter_index`, or raise VerificationError."""
-        self._check_index(voter_index)
-        offset = voter_index * PUBLIC_KEY_SIZE
-        return bytes(self._keys[offset : offset + PUBLIC_KEY_SIZE])
+        offset = voter_index % _BLOCK_SIZE * PUBLIC_KEY_SIZE
+        return self._read_block(voter_index)[offset : offset + PUBLIC_KEY_SIZE]
 
     def prove_membership(self, voter_index: int) -> bytes:
         """Return the Merkle proof for the key of `voter_index`, or raise VerificationError."""
@@ -107,17 +106,23 @@ class Roll:
 
     def prove_members(self, voter_indexes: Collection[int]) -> bytes:
         """Return one multiproof for the keys of `voter_indexes`, or raise VerificationError."""
-        for voter_index in voter_indexes:
-            self._check_index(voter_index)
-        nodes = iterate_proof_nodes(voter_indexes, self.size)
-        return b"".join([self._get_subtree_root(height, index) for height, index in nodes])
+        blocks = {
+            voter_index >> _BLOCK_HEIGHT: _hash_keys(self._read_block(voter_index))
+            for voter_index in voter_indexes
+        }
+        hashes = []
+        for height, node_index in iterate_proof_nodes(voter_indexes, self.size):
+            if height >= _BLOCK_HEIGHT:
+                break
+            block_index, start = divmod(node_index << height, _BLOCK_SIZE)
+            hashes.append(compute_root(blocks[block_index][start : start + (1 << height)]))
+        return b"".join(hashes) + self.tree.prove_leaves(blocks, self.tree.size)
 
-    def _get_subtree_root(self, height: int, node_index: int) -> bytes:
-        if height >= _BLOCK_HEIGHT:
-            return self.tree.get_subtree_root(height - _BLOCK_HEIGHT, node_index, self.tree.size)
-        indexes = range(self.size)[node_index << height : (node_index + 1) << height]
-        keys = map(self.get_public_key, indexes)
-        return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in keys])
+    def _read_block(self, voter_index: int) -> bytes:
+        """Return the keys of the block that has `voter_index`, or raise VerificationError."""
+        self._check_index(voter_index)
+        offset = (voter_index >> _BLOCK_HEIGHT) * BLOCK_BYTES
+        return bytes(self._keys[offset : offset + BLOCK_BYTES])
 
     def _check_index(self, voter_index: int) -> None:
         if not 0 <= voter_index < self.size:
@@ -140,10 +145,13 @@ def write_roll(stream: BinaryIO, keys: Iterable[bytes], election_id: bytes) -> N
     stream.write(_HEADER.pack(_MAGIC, ROLL_VERSION, size, election_id))
 
 
-def _hash_block(block: bytes) -> bytes:
+def _hash_keys(block: bytes) -> list[bytes]:
     offsets = range(0, len(block), PUBLIC_KEY_SIZE)
-    keys = [block[offset : offset + PUBLIC_KEY_SIZE] for offset in offsets]
-    return compute_root([hash_leaf(key, ROLL_HASH_SIZE) for key in keys])
+    return [hash_leaf(block[start : start + PUBLIC_KEY_SIZE], ROLL_HASH_SIZE) for start in offsets]
+
+
+def _hash_block(block: bytes) -> bytes:
+    return compute_root(_hash_keys(block))
 
 
 def compute_roll_file_size(manifest: Manifest) -> int:

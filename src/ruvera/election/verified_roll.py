@@ -18,12 +18,13 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import PUBLIC_KEY_SIZE
 from ruvera.election.files import replace_file
 from ruvera.election.manifest import ROLL_HASH_SIZE, Manifest
-from ruvera.election.roll import ROLL_FILE, Roll, verify_roll_file
+from ruvera.election.roll import BLOCK_BYTES, ROLL_FILE, Roll, verify_roll_file
 from ruvera.errors import RuveraError
 
 logger = logging.getLogger(__name__)
 
 ROLL_DIGEST_FILE = "roll-digest"
+# A whole number of blocks.
 _CHUNK_KEY_COUNT = 32
 _CHUNK_BYTES = _CHUNK_KEY_COUNT * PUBLIC_KEY_SIZE
 
@@ -44,8 +45,8 @@ class PinnedRoll(Roll):
         part_digests = [sha256(part).digest() for part in (self._chunk_hashes, self._levels)]
         self.digest = hash_fields("roll-file", self.size, self.election_id, *part_digests)
 
-    def get_public_key(self, voter_index: int) -> bytes:
-        """Return the key of `voter_index`, or raise VerificationError or CorruptRollError."""
+    def _read_block(self, voter_index: int) -> bytes:
+        """Raise CorruptRollError if the chunk that has the block has changed."""
         self._check_index(voter_index)
         chunk_index, key_index = divmod(voter_index, _CHUNK_KEY_COUNT)
         chunk = bytes(self._keys[chunk_index * _CHUNK_BYTES : (chunk_index + 1) * _CHUNK_BYTES])
@@ -54,7 +55,8 @@ class PinnedRoll(Roll):
                 f"{ROLL_FILE} has changed near voter {voter_index} since this process started; "
                 "copy it again from the officer"
             )
-        return chunk[key_index * PUBLIC_KEY_SIZE : (key_index + 1) * PUBLIC_KEY_SIZE]
+        offset = key_index * PUBLIC_KEY_SIZE // BLOCK_BYTES * BLOCK_BYTES
+        return chunk[offset : offset + BLOCK_BYTES]
 
 
 def open_verified_roll(manifest: Manifest, election_directory: Path, key_directory: Path) -> Roll:
