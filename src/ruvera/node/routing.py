@@ -76,7 +76,6 @@ class RoutingRuntime:
         self.rng = runtime.rng
         # Bound here, since a ballot reads the clock about 80 times.
         self.get_monotonic_s = runtime.get_monotonic_s
-        self.get_wall_time_s = runtime.get_wall_time_s
         self._runtime = runtime
         self._manifest = manifest
         self._signing_key = signing_key
@@ -90,6 +89,9 @@ class RoutingRuntime:
         # The origin of the envelope being handled. A reply to it does not wait for a probe.
         self._routed_origin: int | None = None
         runtime.subscribe(Envelope, self._handle_envelope)
+
+    def get_wall_time_s(self) -> float:
+        return self._runtime.get_wall_time_s()
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._runtime.call_later(delay_s, callback)
