@@ -7,6 +7,7 @@ It ends with the process that started it. Linux only.
 import argparse
 import asyncio
 import os
+import socket
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -55,7 +56,19 @@ def measure_loop_ms() -> float:
     return 1000 * (time.process_time() - start_s)
 
 
-def read_counters(parent: psutil.Process) -> dict[str, float]:
+def find_interface(manifest: Manifest) -> str:
+    """Return the name of the network interface that reaches the servers."""
+    addresses = set()
+    for server in manifest.servers[:2]:
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.connect((server.host, server.port))
+            addresses.add(probe.getsockname()[0])
+    interfaces = psutil.net_if_addrs().items()
+    names = [name for name, items in interfaces if addresses & {item.address for item in items}]
+    return max(names, key=lambda name: name != "lo")
+
+
+def read_counters(parent: psutil.Process, interface: str) -> dict[str, float]:
     """Return the machine's counters, and the CPU time of the other descendants of `parent`."""
     counters = Counter[str]()
     for process in parent.children(recursive=True):
@@ -65,14 +78,14 @@ def read_counters(parent: psutil.Process) -> dict[str, float]:
                 counters["sampler_s"] = times.user + times.system
             else:
                 counters.update(process_user_s=times.user, process_system_s=times.system)
-    cpu, disk = psutil.cpu_times(), psutil.disk_io_counters()
-    network = max(psutil.net_io_counters(pernic=True).values(), key=lambda item: item.bytes_sent)
+    cpu, disks = psutil.cpu_times(), psutil.disk_io_counters(perdisk=True).values()
+    network = psutil.net_io_counters(pernic=True)[interface]
     counters.update(
         busy_s=cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq,
         idle_s=cpu.idle,
         iowait_s=cpu.iowait,
         steal_s=cpu.steal,
-        disk_bytes=disk.write_bytes if disk else 0,
+        disk_bytes=max((disk.write_bytes for disk in disks), default=0),
         network_bytes=network.bytes_sent + network.bytes_recv,
         packets=network.packets_sent + network.packets_recv,
     )
@@ -101,14 +114,14 @@ class Recorder:
 
     async def record_samples(self, client: ApiClient | None) -> None:
         """Write a sample at each multiple of SAMPLE_INTERVAL_S, and metrics at every second one."""
-        parent = psutil.Process().parent()
+        parent, interface = psutil.Process().parent(), find_interface(self._manifest)
         while True:
             elapsed_s = time.time() - self._manifest.opens_at_s
             sample_index = elapsed_s // SAMPLE_INTERVAL_S + 1
             await asyncio.sleep(sample_index * SAMPLE_INTERVAL_S - elapsed_s)
             if os.getppid() != parent.pid:
                 return
-            self.write_event("sample", read_counters(parent))
+            self.write_event("sample", read_counters(parent, interface))
             if client and sample_index % 2 == 0:
                 self.write_event("metrics", await read_metrics(client))
 
