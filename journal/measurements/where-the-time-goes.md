@@ -2,3 +2,67 @@
 
 **The question for many machines.** On one machine, 200 servers share 32 cores and have no network between them, and the driver ends near 60,000 ballots a minute.
 Where does a ballot's time go on 200 one-core machines in four regions, at 40,000 a minute and at the limit, and what fails first beyond it?
+
+## Method
+
+200 one-core AMD EPYC virtual machines in four regions, 30 to 90 ms apart; four trustees; 36 device hosts of 8 cores; a roll of 10,000,000; a grace of 15 s. Each run was made once.
+The machines' traffic runs through tunnels on their own cores, which is the column "Network". A fixed loop took 49 to 150 ms on them, and some lost 20% of their time to their hosts.
+`benchmarks/host_sampler.py` reads each machine's CPU counters every 2 s, each device notes when its frames arrive, and `python -m benchmarks.fleet_breakdown` makes the tables.
+
+| Run | Commit | Trace, with `--return-delay-s 3` | Faults |
+| --- | --- | --- | --- |
+| A | f2c4655 | `40000:60 150000:30 270000:30 400000:30 500000:30 40000:30`, seed 61001 | None |
+| B | The same | `4000:12 40000:10 80000:12 120000:13 150000:83`, seed 61002 | The largest region killed at 72 s for 25 s; the leader at 112 s |
+
+## The limits
+
+- **A cast: 0.42 s.** Four round trips of the median device (4 × 70 ms), the evidence to another region and back (45 ms), and one commit (93 ms: 33 to the leader and back, 60 to a quorum).
+  The reservation's commit overlaps the deal. Waiting for a cluster's slowest member raises that to **0.89 s** (`benchmarks.roster_model` gives 0.75 s for the devices and lobbies).
+- **Throughput: about 1,200,000 a minute.** Verification (2.7 ms), the connection (1.8) and the ledger (0.2) take at least 4.7 ms on a development core, or about 6.6 ms on these.
+  A packet costs each end about 0.14 ms here, and we estimate that a ballot needs 25. That makes 10 ms, on 200 cores.
+
+## The first table
+
+| Run A, casts a minute | 39,000 | 144,000 | 255,000 | 412,000 | 503,000 |
+| --- | --- | --- | --- | --- | --- |
+| Receipts a minute | 38,700 | 143,200 | 250,900 | 268,000 | 87,600 |
+| **Typical cast, s** (limit 0.42) | **1.17** | 1.70 | 2.97 | 10.4 | 44.6 |
+| 90%, s | 1.52 | 2.32 | 4.31 | 27.3 | 121 |
+| **Slowest 1%, s** | **2.02** | 2.92 | 6.03 | 99.8 | No receipt |
+| Last, s | 27 | 29 | 133 | No receipt | No receipt |
+| A typical cast waits for a roster, ms | 170 | 333 | 540 | 2,225 | 35,277 |
+| for all deals and the reservation's commit | 398 | 530 | 991 | 3,131 | 3,144 |
+| for all confirmations | 154 | 183 | 263 | 704 | 1,314 |
+| for all releases, the evidence and the commit | 446 | 652 | 1,179 | 4,358 | 4,911 |
+| The least busy 90% of servers: computing | 10% | 25% | 38% | 46% | 45% |
+| network | 11% | 16% | 20% | 25% | 30% |
+| disk | 0% | 0% | 0% | 0% | 0% |
+| waiting for their hosts | 1% | 1% | 3% | 8% | 12% |
+| waiting for devices and other servers | 78% | 59% | 39% | 21% | 13% |
+| Idle: the busiest 10%; the leader | 58%; 32% | 32%; 39% | 10%; 22% | 2%; 2% | 2%; 10% |
+| CPU for a ballot in the servers + the network, ms | 35 + 36 | 21 + 14 | 19 + 10 | 21 + 11 | 61 + 41 |
+| Why the slowest 1% were last | Own round trip 52%; a set 33% | Repeated cluster 63% | Repeated cluster 59% | All changed their gateway | The same |
+
+| Phase of run B | Half of the servers, s | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Start-up | 3.4 | 5.1 | 8.0 | A slower machine: 127 ms for the loop, against a median of 83 |
+| The same with the first check of the roll (run A) | 26 | 33 | 40 | A slower machine |
+| Key generation, from the first start | 23.8 | 23.9 | 24.5 | All wait for the same entries |
+| Close and decryption, from the grace's end | 3.6 | 4.1 | 4.5 | A slower machine |
+| The same after the overload (run A) | 101 | 101 | 102 | All wait for the sets of 42,000 deposits |
+
+| Run B, casts | Before the faults | In the 3 s before the region's kill | In the 8 s after | While it catches up | Around the leader's kill |
+| --- | --- | --- | --- | --- | --- |
+| p50; p99, s (target 5) | 1.73; 2.98 | 2.31; 10.5 | 3.56; 6.07 | 3.54; 5.60 | 3.57; 8.64 |
+
+Both counts were exact. In run B every connected voter had a receipt.
+
+## What it says
+
+- **At the brief's peak the machines wait.** The typical cast takes 2.8 times the limit, and two steps with a commit are 72% of it. So the rounds must get shorter.
+- **The capacity is about 255,000 a minute,** a fifth of the limit, and below 0.4.0's 270,000 at a p99 of 3.7 s. The leader and the slowest tenth of the machines run out of CPU while the others have a third left.
+  A third of the CPU goes to packets, and on one sampled server 43% of those to peers were bare acknowledgements.
+- **Beyond it the system collapses,** which no run on one machine had shown at this scale. Queued devices change gateways and make fallback deposits, the cost of a ballot triples, and the leader is deposed.
+  17,558 connected voters who had cast in time were told "closed", since they were still queued at the end of the grace.
+- Huge pages (`PYTHONMALLOC=malloc`, `glibc.malloc.hugetlb=1`) on every second server of run B gained nothing: 11.1 s of CPU against 10.8.
+- The sampler read the wrong network interface in these runs, so they have no packet counts. One server, read by hand at 150,000 a minute, had 1,180 packets a second.
