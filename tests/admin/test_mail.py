@@ -161,6 +161,20 @@ def test_deferrals_and_disconnections_are_retried_and_rejections_get_letters(
     assert list(read_letters()) == ["M0"]
 
 
+def test_late_reply_is_not_taken_for_that_to_the_next_message(election, server, monkeypatch):
+    monkeypatch.setattr("ruvera.admin.mail.smtp.TIMEOUT_S", 2)
+    write_settings(server, connection_count=1, retry_delays_s=[])
+    server.rcpt_replies[get_address(1)] = ["550 5.1.1 No such user"]
+
+    async def delay_first_reply(address):
+        await asyncio.sleep(3 if address == get_address(0) else 0)
+
+    server.on_message = delay_first_reply
+    assert "1 message not sent yet" in election.run_command(INVITE, 1).stderr
+    assert list(read_letters()) == ["M1"]
+    assert server.list_recipients() == list_addresses([0, *range(2, 12)])
+
+
 def test_a_message_that_is_always_deferred_fails_the_command_and_is_sent_later(election, server):
     server.rcpt_replies[get_address(3)] = ["452 4.2.2 Mailbox full"] * 3
     assert (

@@ -168,7 +168,7 @@ def send_messages(
     view = view_class(manifest, codes, _open_history(manifest))
     _run_with_api(manifest, view.refresh_view)
     name = get_mailing_name(kind, round_number or 1, view)
-    with open_delivery_log(directory / f"{name}.sqlite") as deliveries:
+    with open_delivery_log(directory / f"{name}.sqlite", settings.connection_count) as deliveries:
         letters_path = directory / f"{kind if kind is MessageKind.REISSUE else name}-letters.csv"
         mailing = Mailing(kind, codes, view, deliveries, letters_path)
         counts = mailing.count_states()

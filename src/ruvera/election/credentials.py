@@ -6,7 +6,6 @@ big-endian voter index, then a 12-byte secret) and 4 for the first 20 bits of th
 
 import re
 import unicodedata
-from base64 import b32decode
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -27,9 +26,7 @@ _PAYLOAD_LENGTH = 24
 _GROUP_SHIFTS = range(120, -1, -20)
 _LINK_MARKER = "#code="
 _ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
-_RFC_4648_ALPHABET = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
 _CHARACTER_PAIRS = [first + second for first in _ALPHABET for second in _ALPHABET]
-_TO_RFC_4648 = str.maketrans(_ALPHABET, _RFC_4648_ALPHABET)
 _TO_DIGITS = str.maketrans(_ALPHABET, "0123456789ABCDEFGHIJKLMNOPQRSTUV", "-")
 _WORD_PATTERN = re.compile(r"[0-9A-Za-z]+")
 _GROUPED_CODE_PATTERN = re.compile(r"\b\w{3,5}(-[\w?]{3,5}){5,}")
@@ -135,7 +132,9 @@ def _decode_code(code: str) -> Credential:
     for character in characters:
         if character not in _ALPHABET:
             raise InputError(f"voting code contains the invalid character {character!r}")
-    payload = b32decode(characters[:_PAYLOAD_LENGTH].translate(_TO_RFC_4648))
+    # This is faster than `b32decode`, and a mailing checks each code three times.
+    number = int(characters[:_PAYLOAD_LENGTH].translate(_TO_DIGITS), 32)
+    payload = number.to_bytes(_PAYLOAD_LENGTH * 5 // 8)
     if "".join(_encode_groups(payload)) != characters:
         raise InputError("voting code has a wrong checksum; check it for a typing error")
     return Credential(int.from_bytes(payload[:_INDEX_SIZE]), payload[_INDEX_SIZE:])

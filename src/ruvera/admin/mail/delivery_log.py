@@ -3,7 +3,7 @@
 import asyncio
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,8 +11,8 @@ from ruvera.election.files import create_directory
 from ruvera.errors import InputError
 
 DELIVERY_LOG_VERSION = 1
-# The replies that arrive within this time share one fsync.
-_COMMIT_DELAY_S = 0.002
+# A reply waits this long for others with which to share an fsync.
+_MAX_COMMIT_DELAY_S = 0.01
 
 
 class GrantId(NamedTuple):
@@ -29,9 +29,12 @@ class Delivery(NamedTuple):
 
 
 class DeliveryLog:
-    """The latest Delivery of each code."""
+    """The latest Delivery of each code. Up to `batch_size` changes share one commit."""
 
-    def __init__(self, connection: sqlite3.Connection) -> None:
+    def __init__(self, connection: sqlite3.Connection, batch_size: int) -> None:
+        self._batch_size = batch_size
+        self._change_count = 0
+        self._is_batch_full = asyncio.Event()
         self._connection = connection
         self._commit_task: asyncio.Task[None] | None = None
 
@@ -53,17 +56,23 @@ class DeliveryLog:
         await self._commit_changes()
 
     async def _commit_changes(self) -> None:
+        self._change_count += 1
+        if self._change_count >= self._batch_size:
+            self._is_batch_full.set()
         self._commit_task = self._commit_task or asyncio.create_task(self._commit_after_delay())
         await asyncio.shield(self._commit_task)
 
     async def _commit_after_delay(self) -> None:
-        await asyncio.sleep(_COMMIT_DELAY_S)
-        self._commit_task = None
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_MAX_COMMIT_DELAY_S):
+                await self._is_batch_full.wait()
+        self._is_batch_full.clear()
+        self._commit_task, self._change_count = None, 0
         self._connection.commit()
 
 
 @contextmanager
-def open_delivery_log(path: Path) -> Iterator[DeliveryLog]:
+def open_delivery_log(path: Path, connection_count: int) -> Iterator[DeliveryLog]:
     """Yield the log at `path`, which no other process can open meanwhile."""
     create_directory(path.parent, 0o700)
     try:
@@ -81,7 +90,8 @@ def open_delivery_log(path: Path) -> Iterator[DeliveryLog]:
                 "CREATE TABLE IF NOT EXISTS deliveries "
                 "(voter_index, nonce, rejection, PRIMARY KEY (voter_index, nonce)) WITHOUT ROWID"
             )
-            yield DeliveryLog(connection)
+            # The other connections keep the SMTP server busy during the fsync.
+            yield DeliveryLog(connection, batch_size=1 + connection_count // 3)
     except sqlite3.Error as error:
         if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
             raise InputError(f"another `ruvera mail` command is using {path}") from error

@@ -1,12 +1,14 @@
 """Composes a member's message. Only a validated address gets from a member's row into a header."""
 
+import time
 from binascii import b2a_qp
 from email.headerregistry import Address
 from email.message import EmailMessage
 from email.policy import SMTP
-from email.utils import formatdate, make_msgid
+from email.utils import formatdate
 from functools import lru_cache
 from pathlib import Path
+from secrets import token_hex
 from typing import NamedTuple
 
 import idna
@@ -125,8 +127,8 @@ class MessageComposer:
     def encode_message(self, text: MessageText, address: str) -> bytes:
         """Return the Internet message for `address`, which is an output of `encode_address`."""
         headers = (
-            f"To: {address}\r\nDate: {formatdate(usegmt=True)}\r\n"
-            f"Message-ID: {make_msgid(domain=self._sender_domain)}\r\n"
+            f"To: {address}\r\nDate: {_format_date(int(time.time()))}\r\n"
+            f"Message-ID: <{token_hex(16)}@{self._sender_domain}>\r\n"
         )
         body = b2a_qp(text.body.encode()).replace(b"\n", b"\r\n")
         return headers.encode() + self._get_common_headers(text.subject) + body
@@ -175,6 +177,12 @@ class MessageComposer:
         return message.as_bytes()
 
 
+@lru_cache(1)
+def _format_date(time_s: int) -> str:
+    return formatdate(time_s, usegmt=True)
+
+
+@lru_cache(256)
 def _fold_name(name: str) -> str:
     return anyascii(name).strip().lower().replace("_", "-")
 

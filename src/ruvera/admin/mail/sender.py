@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection, Iterator
 from typing import Protocol
 
 from ruvera.admin.codes_file import CodeRow
+from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import Delivery
 from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState
 from ruvera.admin.mail.message import MessageComposer, encode_address
@@ -97,8 +98,8 @@ class MailSender:
             for row_count, row in enumerate(rows, 1):
                 if self._failure is not None:
                     break
-                if self._mailing.get_state(row) in states:
-                    await self._send_row(api, connection, row, states)
+                if (state := self._mailing.get_state(row)) in states:
+                    await self._send_row(api, connection, row, state)
                 elif row_count % _SKIPPED_ROWS_PER_YIELD == 0:
                     await asyncio.sleep(0)
         except SmtpUnavailableError as error:
@@ -115,15 +116,15 @@ class MailSender:
         api: ApiClient,
         connection: SmtpConnection,
         row: CodeRow,
-        states: Collection[RecipientState],
+        state: RecipientState | CodeStatus | None,
     ) -> None:
-        mailing = self._mailing
+        mailing, non_voters = self._mailing, self._mailing.view.non_voters
         await self._wait_for_rate_limit()
         await connection.ensure_connected()
         # This follows every wait, during which the code may have been withdrawn.
         await mailing.view.refresh_view(api)
-        state = mailing.get_state(row)
-        if state not in states or self._failure is not None:
+        has_changed = mailing.view.non_voters is not non_voters and mailing.get_state(row) != state
+        if has_changed or self._failure is not None:
             return
         if (address := encode_address(row.member.email)) is None:
             raise InvariantError(f"a recipient in the state {state} has no valid address")

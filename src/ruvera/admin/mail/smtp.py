@@ -1,5 +1,6 @@
 """One connection to the officer's SMTP server, and the meaning of its replies."""
 
+import asyncio
 import re
 import ssl
 from contextlib import suppress
@@ -73,7 +74,11 @@ class SmtpConnection:
         """Return None once the server has accepted `data`. Raise InputError if it accepts none."""
         options = [] if address.isascii() else ["SMTPUTF8"]
         try:
-            await self._client.sendmail(self._sender, [address], data, mail_options=options)
+            # One timer for the message is cheaper than the library's two for each command.
+            async with asyncio.timeout(TIMEOUT_S):
+                await self._client.sendmail(
+                    self._sender, [address], data, mail_options=options, timeout=None
+                )
         except aiosmtplib.SMTPNotSupported:
             return Refusal(True, "the mail server takes only ASCII addresses")
         except aiosmtplib.SMTPSenderRefused as error:
@@ -91,6 +96,7 @@ class SmtpConnection:
             status = f"{error.code} {match[0]}" if match else error.code
             return Refusal(_is_permanent(error), f"{status} in reply to the message's content")
         except (aiosmtplib.SMTPException, OSError):
+            self._client.close()  # A late reply would be taken for that to the next message.
             return Refusal(False, "the connection was lost or timed out")
         return None
 

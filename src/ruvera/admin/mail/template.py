@@ -3,6 +3,7 @@
 import re
 from collections.abc import Collection, Mapping
 from enum import StrEnum
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -50,8 +51,8 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Return the body without the paragraphs that have an empty value."""
         return "\n\n".join(
             _insert_values(paragraph, values)
-            for paragraph in self._split_paragraphs()
-            if all(values[name] for name in _PLACEHOLDER_PATTERN.findall(paragraph))
+            for paragraph, names in _parse_paragraphs(self.body)
+            if all(map(values.__getitem__, names))
         )
 
     def check_placeholders(self, kind: MessageKind, columns: Collection[str]) -> None:
@@ -71,7 +72,7 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     f"{key} has the placeholder {{{min(unknown_names)}}}, expected one of "
                     f"{', '.join(sorted(known_names))}"
                 )
-        name_sets = map(set, map(_PLACEHOLDER_PATTERN.findall, self._split_paragraphs()))
+        name_sets = (names for _, names in _parse_paragraphs(self.body))
         if has_code and not any(
             names & _SECRET_PLACEHOLDERS and names <= _NEVER_EMPTY_PLACEHOLDERS
             for names in name_sets
@@ -80,9 +81,6 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 "body needs {link} or {code} in a paragraph without a placeholder that may be "
                 "empty, such as {name}, because such a paragraph is omitted"
             )
-
-    def _split_paragraphs(self) -> list[str]:
-        return _PARAGRAPH_SEPARATOR_PATTERN.split(self.body.strip())
 
 
 def load_templates(
@@ -107,6 +105,13 @@ def load_templates(
         if missing_kinds := set(MessageKind) - templates[language].keys():
             raise InputError(f"{path} lacks the table [{min(missing_kinds)}]")
     return templates
+
+
+@cache
+def _parse_paragraphs(body: str) -> list[tuple[str, set[str]]]:
+    """Return each paragraph with the names of its placeholders."""
+    paragraphs = _PARAGRAPH_SEPARATOR_PATTERN.split(body.strip())
+    return [(item, set(_PLACEHOLDER_PATTERN.findall(item))) for item in paragraphs]
 
 
 def _insert_values(text: str, values: Mapping[str, str]) -> str:
