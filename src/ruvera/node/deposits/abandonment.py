@@ -31,10 +31,6 @@ class Abandonment:
         self._progress_s = 0.0
         exchange.add_source(self._list_drafts)
 
-    def get_stalled_s(self) -> float | None:
-        """Return the live seconds without progress, while the close waits for the trustees."""
-        return None if self._progress is None else self._clock.get_time_s() - self._progress_s
-
     def accept_officer_signature(self, signature: bytes) -> None:
         """Keep the officer's consent until a restart or a recovery, or raise VerificationError."""
         manifest, recovery_digest = self._context.manifest, self._context.state.recovery_digest
