@@ -6,7 +6,7 @@ import pytest
 
 from ruvera.ledger.state import Phase
 from ruvera.ledger.ticks import VOTING_TICK_INTERVAL_S
-from tests.node.ceremony import Ceremony
+from tests.node.lifecycle_deployment import LifecycleDeployment
 from tests.simulation.harness.world import START_WALL_TIME_S
 
 OPEN_S, CLOSE_S, GRACE_S = 20, 330, 40
@@ -17,22 +17,22 @@ CLOCK_ERRORS_S = (5, 20, 45, 100, 7200)
 
 
 class LivenessRecorder:
-    """Runs `ceremony`, checks each server's bounds, and records the true times of its liveness."""
+    """Runs `deployment`, checks each server's bounds, and records the true times of its liveness."""
 
-    def __init__(self, ceremony):
-        self.ceremony = ceremony
+    def __init__(self, deployment):
+        self.deployment = deployment
         self.live_times_s, self.quorum_times_s, self.admission_times_s = [], [], []
         self.last_uncertain_s = 0.0
 
     def run_for(self, duration_s):
         for _ in range(round(duration_s / SAMPLE_INTERVAL_S)):
-            self.ceremony.world.run_for(SAMPLE_INTERVAL_S)
-            self._take_sample(START_WALL_TIME_S + self.ceremony.world.now_s)
+            self.deployment.world.run_for(SAMPLE_INTERVAL_S)
+            self._take_sample(START_WALL_TIME_S + self.deployment.world.now_s)
 
     def _take_sample(self, now_s):
         servers = [
             server
-            for server in self.ceremony.world.list_programs()
+            for server in self.deployment.world.list_programs()
             if server.replica.is_live and server.state.grace_ended_index is None
         ]
         for clock in (server.clock for server in servers):
@@ -42,7 +42,7 @@ class LivenessRecorder:
                 self.last_uncertain_s = now_s
         if servers:
             self.live_times_s.append(now_s)
-        if len(servers) >= self.ceremony.election.manifest.quorum:
+        if len(servers) >= self.deployment.election.manifest.quorum:
             self.quorum_times_s.append(now_s)
         if not all(server.clock.has_grace_expired() for server in servers):
             self.admission_times_s.append(now_s)
@@ -50,10 +50,12 @@ class LivenessRecorder:
 
 def run_random_election(seed):
     rng = Random(seed)
-    ceremony = Ceremony(rng.choice([4, 5, 5, 8, 9]), seed, CLOSE_S, grace_s=GRACE_S, open_s=OPEN_S)
-    manifest, recorder = ceremony.election.manifest, LivenessRecorder(ceremony)
+    deployment = LifecycleDeployment(
+        rng.choice([4, 5, 5, 8, 9]), seed, CLOSE_S, grace_s=GRACE_S, open_s=OPEN_S
+    )
+    manifest, recorder = deployment.election.manifest, LivenessRecorder(deployment)
     recorder.run_for(rng.uniform(30, 60))
-    hosts = rng.sample(ceremony.hosts, manifest.server_count)
+    hosts = rng.sample(deployment.hosts, manifest.server_count)
     # A cold start needs three quarters of the servers.
     running_hosts = hosts[: len(hosts) - len(hosts) // 4 + rng.choice([0, 0, 0, 1])]
     wrong_hosts = running_hosts[: manifest.server_count - manifest.clock_majority]
@@ -70,13 +72,13 @@ def run_random_election(seed):
         for host in restarted_hosts:
             host.start()
         recorder.run_for(rng.uniform(20, 90))
-    recorder.run_for(max(CLOSE_S + GRACE_S - ceremony.world.now_s, 0) + rng.uniform(0, 120))
+    recorder.run_for(max(CLOSE_S + GRACE_S - deployment.world.now_s, 0) + rng.uniform(0, 120))
     for host in hosts:
         host.clock_offset_s = 0
-    while ceremony.wait_for_leader().state.phase is not Phase.DECRYPTED:
-        assert ceremony.world.now_s < 1500
+    while deployment.wait_for_leader().state.phase is not Phase.DECRYPTED:
+        assert deployment.world.now_s < 1500
         recorder.run_for(1)
-    return ceremony.wait_for_leader().state, recorder
+    return deployment.wait_for_leader().state, recorder
 
 
 @pytest.mark.parametrize("seed", range(12))
@@ -105,16 +107,16 @@ def test_upper_bound_covers_a_suspension_of_all_machines_at_the_end_of_the_grace
     server_count, remaining_grace_s
 ):
     close_s, grace_s, suspension_s = 30, 10, 100
-    ceremony = Ceremony(server_count, 0, close_s, grace_s=grace_s, open_s=10)
-    world = ceremony.world
+    deployment = LifecycleDeployment(server_count, 0, close_s, grace_s=grace_s, open_s=10)
+    world = deployment.world
     world.run_for(close_s + grace_s - remaining_grace_s)
-    for host in ceremony.hosts:
+    for host in deployment.hosts:
         host.pause()
     world.run_for(suspension_s)
-    for host in ceremony.hosts:
+    for host in deployment.hosts:
         host.runtime._monotonic_origin_s -= suspension_s  # A suspension stops this clock.
         host.resume()
-    server, resumed_at_s = ceremony.wait_for_leader(), START_WALL_TIME_S + world.now_s
+    server, resumed_at_s = deployment.wait_for_leader(), START_WALL_TIME_S + world.now_s
     assert not server.clock.has_grace_expired()
     world.run_until(lambda: server.state.phase is Phase.DECRYPTED, 120)
     assert resumed_at_s <= server.state.max_grace_end_s <= resumed_at_s + 70

@@ -20,74 +20,76 @@ from ruvera.node.lifecycle.key_share_repair import (
     create_accusations,
 )
 from ruvera.runtime import call_periodically
-from tests.node.ceremony import Ceremony
+from tests.node.lifecycle_deployment import LifecycleDeployment
 from tests.support.elections import create_test_election
 from tests.support.ledgers import LedgerBuilder, corrupt_key_share
 
 
 @pytest.mark.parametrize("server_count", [1, 2, 3, 4, 5, 25])
 def test_every_server_reports_the_same_result(server_count):
-    ceremony = Ceremony(server_count, close_s=10)
-    ceremony.wait_for_phase(Phase.OPEN)
-    ceremony.count_ballots(range(10), yes_count=3)
-    ceremony.count_ballots(range(10, 25), yes_count=15)
-    ceremony.wait_for_phase(Phase.DECRYPTED)
-    assert ceremony.get_distinct_counts() == {(7, 18)}
-    assert len(ceremony.list_entries(KeyDealt)) == ceremony.election.manifest.decryption_threshold
+    deployment = LifecycleDeployment(server_count, close_s=10)
+    deployment.wait_for_phase(Phase.OPEN)
+    deployment.count_ballots(range(10), yes_count=3)
+    deployment.count_ballots(range(10, 25), yes_count=15)
+    deployment.wait_for_phase(Phase.DECRYPTED)
+    assert deployment.get_distinct_counts() == {(7, 18)}
+    assert (
+        len(deployment.list_entries(KeyDealt)) == deployment.election.manifest.decryption_threshold
+    )
 
 
 @pytest.mark.parametrize("server_count", [3, 4, 8, 12])
 def test_election_opens_without_the_largest_region(server_count):
-    ceremony = Ceremony(server_count, close_s=1000)
-    ceremony.wait_until_ready()
-    assert not ceremony.wait_for_leader().state.confirmed_servers
-    for host in ceremony.hosts[::4]:
+    deployment = LifecycleDeployment(server_count, close_s=1000)
+    deployment.wait_until_ready()
+    assert not deployment.wait_for_leader().state.confirmed_servers
+    for host in deployment.hosts[::4]:
         host.crash()
-    ceremony.wait_for_phase(Phase.OPEN)
-    ceremony.hosts[0].start()
-    ceremony.wait_for_phase(Phase.OPEN)
-    state = ceremony.wait_for_leader().state
-    ceremony.world.run_until(lambda: 0 in state.confirmed_servers, timeout_s=5)
+    deployment.wait_for_phase(Phase.OPEN)
+    deployment.hosts[0].start()
+    deployment.wait_for_phase(Phase.OPEN)
+    state = deployment.wait_for_leader().state
+    deployment.world.run_until(lambda: 0 in state.confirmed_servers, timeout_s=5)
 
 
 @pytest.mark.parametrize("does_return", [True, False])
 def test_opening_waits_for_every_server_until_a_minute_before_the_opening_time(does_return):
-    ceremony = Ceremony(5, open_s=120, close_s=1000)
-    ceremony.wait_until_ready()
-    ceremony.hosts[4].crash()
-    ceremony.list_hosts_from_leader()[0].clock_offset_s = 500
-    ceremony.run_until_time(30 if does_return else 59)
-    assert "4 of 5 servers" in ceremony.wait_for_leader().key_generation.describe_blocker()
+    deployment = LifecycleDeployment(5, open_s=120, close_s=1000)
+    deployment.wait_until_ready()
+    deployment.hosts[4].crash()
+    deployment.list_hosts_from_leader()[0].clock_offset_s = 500
+    deployment.run_until_time(30 if does_return else 59)
+    assert "4 of 5 servers" in deployment.wait_for_leader().key_generation.describe_blocker()
     if does_return:
-        ceremony.hosts[4].start()
-    ceremony.wait_for_phase(Phase.OPEN, timeout_s=5)
+        deployment.hosts[4].start()
+    deployment.wait_for_phase(Phase.OPEN, timeout_s=5)
 
 
 def test_blocker_names_no_absent_server_once_all_have_confirmed():
-    ceremony = Ceremony(3, close_s=1000)
-    ceremony.wait_until_ready()
-    leader = ceremony.wait_for_leader()
-    ceremony.world.run_until(lambda: len(leader.state.confirmed_servers) == 3, timeout_s=30)
+    deployment = LifecycleDeployment(3, close_s=1000)
+    deployment.wait_until_ready()
+    leader = deployment.wait_for_leader()
+    deployment.world.run_until(lambda: len(leader.state.confirmed_servers) == 3, timeout_s=30)
     assert "all servers have confirmed" in leader.key_generation.describe_blocker()
 
 
 def test_bare_quorum_does_not_open_and_names_the_blocker():
-    ceremony = Ceremony(9, close_s=1000)
-    ceremony.wait_until_ready()
-    for host in ceremony.hosts[:3]:
+    deployment = LifecycleDeployment(9, close_s=1000)
+    deployment.wait_until_ready()
+    for host in deployment.hosts[:3]:
         host.crash()
-    ceremony.world.run_for(20)
-    blocker = ceremony.wait_for_leader().key_generation.describe_blocker()
+    deployment.world.run_for(20)
+    blocker = deployment.wait_for_leader().key_generation.describe_blocker()
     assert "6 of the 7 required servers" in blocker
-    for host in ceremony.hosts[:1]:
+    for host in deployment.hosts[:1]:
         host.start()
-    ceremony.wait_for_phase(Phase.OPEN)
-    assert ceremony.wait_for_leader().key_generation.describe_blocker() is None
+    deployment.wait_for_phase(Phase.OPEN)
+    assert deployment.wait_for_leader().key_generation.describe_blocker() is None
 
 
 def test_dealers_of_invalid_shares_are_replaced(monkeypatch):
-    ceremony = Ceremony(5, close_s=1000)
-    digest = ceremony.election.manifest.digest
+    deployment = LifecycleDeployment(5, close_s=1000)
+    digest = deployment.election.manifest.digest
     faulty_contexts = [compute_key_context(digest, dealer) for dealer in (0, 1)]
 
     def create_faulty_dealing(context, *arguments):
@@ -95,8 +97,8 @@ def test_dealers_of_invalid_shares_are_replaced(monkeypatch):
         return corrupt_key_share(dealing, 4) if context in faulty_contexts else dealing
 
     monkeypatch.setattr(key_generation, "create_dealing", create_faulty_dealing)
-    ceremony.wait_for_phase(Phase.OPEN)
-    for server in ceremony.world.list_programs():
+    deployment.wait_for_phase(Phase.OPEN)
+    for server in deployment.world.list_programs():
         assert sorted(server.state.dealings) == [2, 3, 4]
         assert server.key_generation.get_key_share() is not None
 
@@ -112,27 +114,27 @@ def create_forging_dealing(ledger, dealer, victim, forged_share):
 
 
 def test_server_accuses_a_dealer_that_forged_its_confirmation(monkeypatch):
-    ceremony, dealer, victim = Ceremony(5, close_s=1000), 2, 3
-    for host in ceremony.hosts:
+    deployment, dealer, victim = LifecycleDeployment(5, close_s=1000), 2, 3
+    for host in deployment.hosts:
         monkeypatch.setattr(host.program.key_generation, "_submit_dealing", lambda: None)
         if host.index != victim:
             monkeypatch.setattr(host.program.key_generation, "_submit_response", lambda: None)
-    ledger = LedgerBuilder(ceremony.election)
+    ledger = LedgerBuilder(deployment.election)
     for index in range(dealer):
         ledger.append_dealing(index)
     ledger.append_dealing(dealer, create_forging_dealing(ledger, dealer, victim, forged_share=7))
     proof = prove_key_share(ledger.get_proof_context(victim), 7, ledger.rng)
     assert ledger.append_entry(KeyShareConfirmed(victim, proof)).is_accepted
-    ceremony.commit_entries(*(decode_entry(payload) for payload, _ in ledger.log))
-    ceremony.world.run_for(5)
-    assert ceremony.wait_for_leader().state.disqualified_dealers == {dealer}
+    deployment.commit_entries(*(decode_entry(payload) for payload, _ in ledger.log))
+    deployment.world.run_for(5)
+    assert deployment.wait_for_leader().state.disqualified_dealers == {dealer}
     monkeypatch.undo()
-    ceremony.wait_for_phase(Phase.OPEN)
+    deployment.wait_for_phase(Phase.OPEN)
 
 
-def open_without_last_server(ceremony, monkeypatch, offsets_by_dealer):
+def open_without_last_server(deployment, monkeypatch, offsets_by_dealer):
     """Open while the last server is down. Each dealer adds its offsets to the receivers' shares."""
-    manifest = ceremony.election.manifest
+    manifest = deployment.election.manifest
     offsets = {
         compute_key_context(manifest.digest, i): item for i, item in offsets_by_dealer.items()
     }
@@ -144,14 +146,14 @@ def open_without_last_server(ceremony, monkeypatch, offsets_by_dealer):
         return replace(dealing, encrypted_shares=encode_scalars(shares))
 
     monkeypatch.setattr(key_generation, "create_dealing", create_faulty_dealing)
-    ceremony.wait_until_ready()
-    victim = ceremony.hosts[-1]
+    deployment.wait_until_ready()
+    victim = deployment.hosts[-1]
     victim.crash()
-    ceremony.wait_for_phase(Phase.OPEN)
-    assert offsets_by_dealer.keys() <= ceremony.wait_for_leader().state.dealings.keys()
+    deployment.wait_for_phase(Phase.OPEN)
+    assert offsets_by_dealer.keys() <= deployment.wait_for_leader().state.dealings.keys()
     victim.start()
-    ceremony.wait_for_phase(Phase.OPEN)
-    ceremony.world.run_for(10)
+    deployment.wait_for_phase(Phase.OPEN)
+    deployment.world.run_for(10)
     return victim
 
 
@@ -163,27 +165,27 @@ def open_without_last_server(ceremony, monkeypatch, offsets_by_dealer):
 def test_server_that_was_down_until_the_opening_has_a_valid_key_share(
     monkeypatch, server_count, offsets_by_dealer
 ):
-    ceremony = Ceremony(server_count, close_s=1000)
-    victim = open_without_last_server(ceremony, monkeypatch, offsets_by_dealer)
-    assert victim.index in ceremony.wait_for_leader().state.confirmed_servers
+    deployment = LifecycleDeployment(server_count, close_s=1000)
+    victim = open_without_last_server(deployment, monkeypatch, offsets_by_dealer)
+    assert victim.index in deployment.wait_for_leader().state.confirmed_servers
 
 
 def test_repaired_key_share_survives_a_restart_and_decrypts(monkeypatch):
-    ceremony = Ceremony(5, close_s=60)
-    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
-    ceremony.count_ballots(range(10), yes_count=4)
-    ceremony.world.message_filters.append(lambda _s, _r, item: type(item) is not KeyShareReply)
+    deployment = LifecycleDeployment(5, close_s=60)
+    victim = open_without_last_server(deployment, monkeypatch, {0: {4: 1}})
+    deployment.count_ballots(range(10), yes_count=4)
+    deployment.world.message_filters.append(lambda _s, _r, item: type(item) is not KeyShareReply)
     victim.crash()
     victim.start()
-    for host in ceremony.hosts[:2]:
+    for host in deployment.hosts[:2]:
         host.program.key_generation.get_key_share = lambda: None
-    ceremony.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
-    assert ceremony.get_distinct_counts() == {(6, 4)}
+    deployment.wait_for_phase(Phase.DECRYPTED, timeout_s=120)
+    assert deployment.get_distinct_counts() == {(6, 4)}
 
 
 def test_only_an_accuser_gets_shares_and_only_those_of_a_proved_dealer(monkeypatch):
-    ceremony, replies = Ceremony(5, close_s=1000), []
-    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
+    deployment, replies = LifecycleDeployment(5, close_s=1000), []
+    victim = open_without_last_server(deployment, monkeypatch, {0: {4: 1}})
     [accusation] = create_accusations(victim.program.context)
 
     def record_reply(_sender, _receiver, message):
@@ -191,7 +193,7 @@ def test_only_an_accuser_gets_shares_and_only_those_of_a_proved_dealer(monkeypat
             replies.append(message)
         return True
 
-    ceremony.world.message_filters.append(record_reply)
+    deployment.world.message_filters.append(record_reply)
     for sender, accusations, expected_count in [
         (4, (), 0),
         (4, (replace(accusation, dealer=1),), 0),
@@ -201,17 +203,17 @@ def test_only_an_accuser_gets_shares_and_only_those_of_a_proved_dealer(monkeypat
         (3, (replace(accusation, accuser=3),), 0),
         (4, (accusation,), 1),
     ]:
-        ceremony.hosts[sender].runtime.send(2, KeyShareRequest(accusations))
-        ceremony.world.run_for(2)
+        deployment.hosts[sender].runtime.send(2, KeyShareRequest(accusations))
+        deployment.world.run_for(2)
         assert len(replies) == expected_count
 
 
 def test_repair_ignores_a_wrong_value(monkeypatch):
-    ceremony = Ceremony(5, close_s=1000)
-    runtime = ceremony.hosts[0].runtime
+    deployment = LifecycleDeployment(5, close_s=1000)
+    runtime = deployment.hosts[0].runtime
     call_periodically(runtime, 0.001, lambda: runtime.send(4, KeyShareReply(bytes(32), None)))
-    victim = open_without_last_server(ceremony, monkeypatch, {0: {4: 1}})
-    assert victim.index in ceremony.wait_for_leader().state.confirmed_servers
+    victim = open_without_last_server(deployment, monkeypatch, {0: {4: 1}})
+    assert victim.index in deployment.wait_for_leader().state.confirmed_servers
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33: the last dealer sees the key")
@@ -245,63 +247,63 @@ def test_last_dealer_cannot_choose_a_bit_of_the_election_key():
     ],
 )
 def test_leader_cannot_delay_the_election_key(is_attacked):
-    ceremony = Ceremony(5, close_s=1000)
-    leader = ceremony.wait_for_leader().context.runtime.server_index
+    deployment = LifecycleDeployment(5, close_s=1000)
+    leader = deployment.wait_for_leader().context.runtime.server_index
     if is_attacked:
-        ceremony.world.message_filters.append(
+        deployment.world.message_filters.append(
             lambda _sender, receiver, message: receiver != leader or type(message) is not Submit
         )
-    ceremony.wait_for_phase(Phase.OPEN, timeout_s=10)
+    deployment.wait_for_phase(Phase.OPEN, timeout_s=10)
 
 
 def test_wiped_servers_recover_their_shares_from_the_log():
-    ceremony = Ceremony(5, close_s=30)
-    ceremony.wait_for_phase(Phase.OPEN)
-    ceremony.count_ballots(range(10), yes_count=4)
-    for host in ceremony.hosts[:3]:
+    deployment = LifecycleDeployment(5, close_s=30)
+    deployment.wait_for_phase(Phase.OPEN)
+    deployment.count_ballots(range(10), yes_count=4)
+    for host in deployment.hosts[:3]:
         host.wipe_disk()
         host.start()
-        ceremony.world.run_until(lambda host=host: host.program.replica.is_live, 20)
-    assert ceremony.wait_for_leader().state.phase is Phase.OPEN
-    ceremony.hosts[4].crash()
-    ceremony.hosts[3].program.key_generation.get_key_share = lambda: None
-    ceremony.wait_for_phase(Phase.DECRYPTED)
-    assert ceremony.get_distinct_counts() == {(6, 4)}
+        deployment.world.run_until(lambda host=host: host.program.replica.is_live, 20)
+    assert deployment.wait_for_leader().state.phase is Phase.OPEN
+    deployment.hosts[4].crash()
+    deployment.hosts[3].program.key_generation.get_key_share = lambda: None
+    deployment.wait_for_phase(Phase.DECRYPTED)
+    assert deployment.get_distinct_counts() == {(6, 4)}
 
 
-def inject_random_fault(ceremony):
+def inject_random_fault(deployment):
     """Crash, wipe, pause or isolate the leader or a random server, then let it recover."""
-    rng, world = ceremony.rng, ceremony.world
+    rng, world = deployment.rng, deployment.world
     world.run_for(rng.uniform(0, 0.5))
-    leader_index = ceremony.wait_for_leader().context.runtime.server_index
-    host = rng.choice([ceremony.hosts[leader_index], rng.choice(ceremony.hosts)])
+    leader_index = deployment.wait_for_leader().context.runtime.server_index
+    host = rng.choice([deployment.hosts[leader_index], rng.choice(deployment.hosts)])
     faults = [host.crash, host.wipe_disk, host.pause, lambda: world.isolate_servers([host.index])]
     rng.choice(faults)()
     world.run_for(rng.uniform(0, 3))
     host.resume()
     host.start()
     world.heal_partitions()
-    ceremony.wait_until_ready()
+    deployment.wait_until_ready()
 
 
 @pytest.mark.parametrize("seed", range(12))
 def test_result_is_exact_under_faults_during_key_generation_and_close(seed):
-    ceremony = Ceremony([3, 4, 5, 9][seed % 4], seed, close_s=40)
-    world = ceremony.world
-    for host in ceremony.hosts:
-        host.clock_offset_s = ceremony.rng.uniform(-1, 1)
-    ceremony.wait_until_ready()
+    deployment = LifecycleDeployment([3, 4, 5, 9][seed % 4], seed, close_s=40)
+    world = deployment.world
+    for host in deployment.hosts:
+        host.clock_offset_s = deployment.rng.uniform(-1, 1)
+    deployment.wait_until_ready()
     world.conditions.loss_probability = 0.05
     for _ in range(2):
-        inject_random_fault(ceremony)
-    ceremony.wait_for_phase(Phase.OPEN)
+        inject_random_fault(deployment)
+    deployment.wait_for_phase(Phase.OPEN)
     # The test submits its own entries once, so they need a reliable network.
     world.conditions.loss_probability = 0
-    ceremony.run_until_time(35)
-    ceremony.count_ballots(range(12), yes_count=5)
+    deployment.run_until_time(35)
+    deployment.count_ballots(range(12), yes_count=5)
     world.conditions.loss_probability = 0.05
-    ceremony.run_until_time(ceremony.rng.uniform(42, 45))
+    deployment.run_until_time(deployment.rng.uniform(42, 45))
     for _ in range(2):
-        inject_random_fault(ceremony)
-    ceremony.wait_for_phase(Phase.DECRYPTED)
-    assert ceremony.get_distinct_counts() == {(7, 5)}
+        inject_random_fault(deployment)
+    deployment.wait_for_phase(Phase.DECRYPTED)
+    assert deployment.get_distinct_counts() == {(7, 5)}

@@ -19,11 +19,11 @@ from tests.support.elections import create_test_election
 from tests.support.ledgers import add_signature, attest_subtotal, create_resumption, create_subtotal
 
 
-class CeremonyServer:
+class LifecycleServer:
     """One server process."""
 
-    def __init__(self, ceremony, runtime, storage):
-        election = ceremony.election
+    def __init__(self, deployment, runtime, storage):
+        election = deployment.election
         manifest, identity = election.manifest, election.identities[runtime.server_index]
         machine = ElectionMachine(manifest)
         self.state = machine.committed
@@ -33,7 +33,7 @@ class CeremonyServer:
             manifest,
             identity.signing_key,
             machine,
-            ceremony.closing_stores[runtime.server_index],
+            deployment.closing_stores[runtime.server_index],
         )
         self.context = NodeContext(
             runtime,
@@ -47,7 +47,7 @@ class CeremonyServer:
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
             ReserveProver(runtime, manifest, machine, identity.signing_key),
         )
-        self.lifecycle = Lifecycle(self.context, ceremony.closing_stores[runtime.server_index])
+        self.lifecycle = Lifecycle(self.context, deployment.closing_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation
         # These servers store no evidence, so they demand none.
         self.mirror_service = MirrorService(self.context, SimpleNamespace(missing_clusters=set()))
@@ -55,7 +55,7 @@ class CeremonyServer:
         self.lifecycle.start()
 
 
-class Ceremony:
+class LifecycleDeployment:
     """An election that opens `open_s` and closes `close_s` after the start."""
 
     def __init__(self, server_count, seed=0, close_s=20, voter_count=30, grace_s=6, open_s=0):
@@ -69,7 +69,7 @@ class Ceremony:
         self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.rng = Random(f"ceremony-{seed}")
         regions = [server.region for server in self.election.manifest.servers]
-        self.world = World(seed, regions, lambda *io: CeremonyServer(self, *io))
+        self.world = World(seed, regions, lambda *io: LifecycleServer(self, *io))
         self.hosts = self.world.hosts
         for host in self.hosts:
             initialize_storage(host.disk, self.election.manifest)
