@@ -87,10 +87,10 @@ def start_node(election: TestElection, directory: Path) -> Iterator[TallyNode]:
         closing(GroupCommitStorage(database)) as storage,
         closing(LoopRuntime(SimpleNamespace(server_index=1, send=lambda *_: None))) as runtime,
     ):
-        closing_store = FileKeyDirectoryStore(directory, manifest.digest)
-        closing_store.register_election()
+        key_store = FileKeyDirectoryStore(directory, manifest.digest)
+        key_store.register_election()
         identity = election.identities[1]
-        yield TallyNode(runtime, storage, manifest, election.roll, identity, closing_store)
+        yield TallyNode(runtime, storage, manifest, election.roll, identity, key_store)
 
 
 async def apply_rounds(

@@ -13,7 +13,7 @@ Two model testers found that an fsync of 0.6 to 1 s on one needed server stopped
 
 Doubling the timeout was not built: a malicious candidate's failed elections would lengthen it for everyone.
 
-**Tests.** `test_quorum_with_slow_disks_elects_a_leader`, `test_status_names_a_hung_key_directory_that_the_election_needs`, `tests/server/test_closing_store.py`.
+**Tests.** `test_quorum_with_slow_disks_elects_a_leader`, `test_status_names_a_hung_key_directory_that_the_election_needs`, `tests/server/test_key_directory_store.py`.
 On real processes, receipts resumed 11 s after the crash, instead of not in 90 s (one run).
 
 **Cost.** The peer protocol is version 5.

@@ -66,7 +66,7 @@ def test_cold_start_fetches_from_holders_behind_a_slow_link(large_payloads, are_
     for index, backup in backups.items():
         cluster.hosts[index].restore_disk(backup)
         if are_keys_restored:
-            cluster.closing_stores[index].record = KeyDirectoryRecord()
+            cluster.key_stores[index].record = KeyDirectoryRecord()
     for index in holders:
         cluster.hosts[index].uplink_bytes_per_s = SLOW_BYTES_PER_S / 2
     cluster.start_servers(cluster.indexes)

@@ -159,7 +159,7 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
     cluster.crash_servers(cluster.indexes)
     del cluster.committed[size:]
     for index, backup in zip(survivors, backups, strict=True):
-        cluster.closing_stores[index].record = KeyDirectoryRecord()  # So that terms are reused.
+        cluster.key_stores[index].record = KeyDirectoryRecord()  # So that terms are reused.
         cluster.hosts[index].restore_disk(backup)
     cluster.recover_servers(survivors)
     cluster.wait_until_converged(timeout_s=20)
@@ -192,7 +192,7 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
     cluster.dropped_branch_servers = {attacker}
     for index, backup in enumerate(backups):
         cluster.hosts[index].restore_disk(backup)
-        store = cluster.closing_stores[index]  # A recorded commit would prevent the cold start.
+        store = cluster.key_stores[index]  # A recorded commit would prevent the cold start.
         store.record = KeyDirectoryRecord(voted_term=store.record.voted_term)
     resume_ledger(honest_servers)
     cluster.commit_payloads(3)
@@ -254,10 +254,10 @@ def test_lock_on_a_dropped_branch_yields_to_a_fetched_commit():
 def test_server_that_signed_a_close_consents_only_to_a_log_with_it(is_signed_by_another_process):
     cluster, survivors, _, checkpoint = drop_commit()
     if not is_signed_by_another_process:
-        cluster.closing_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
+        cluster.key_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
     cluster.recover_servers(survivors, may_discard_commits=True)
     cluster.world.run_for(1)
-    cluster.closing_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
+    cluster.key_stores[survivors[-1]].record = KeyDirectoryRecord(certificate=checkpoint)
     replica = cluster.get_replica(survivors[-1])
     cluster.world.run_until(lambda: "lacks the close" in replica.describe_blocker(), 60)
     cluster.world.run_for(120)

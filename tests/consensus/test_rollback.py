@@ -53,7 +53,7 @@ def test_copies_of_another_servers_directory_carry_no_cold_start():
 def initialize_late(cluster, servers):
     for index in servers:
         cluster.hosts[index].wipe_disk()
-        cluster.closing_stores[index].record = KeyDirectoryRecord()
+        cluster.key_stores[index].record = KeyDirectoryRecord()
         initialize_storage(cluster.hosts[index].disk, cluster.manifest, is_late=True)
 
 
@@ -108,12 +108,12 @@ def test_kill_of_all_servers_under_load_is_no_rollback(seed):
 
 def test_committed_recovery_replaces_the_recorded_commit_even_before_the_next_write():
     cluster, backup = stop_cluster_after_backup()
-    records = [store.record for store in cluster.closing_stores]
+    records = [store.record for store in cluster.key_stores]
     backup.restore_servers(cluster.indexes)
     del cluster.committed[backup.size :]
     cluster.recover_servers(cluster.indexes)
     cluster.wait_until_converged(timeout_s=20)
-    for store, record in zip(cluster.closing_stores, records, strict=True):
+    for store, record in zip(cluster.key_stores, records, strict=True):
         store.record = record
     cluster.restart_servers(cluster.indexes)
     cluster.wait_until_converged()
@@ -210,7 +210,7 @@ def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it
     cluster.dropped_branch_servers = {1, 2, 3, 4}
     for index in (1, 2, 3):
         cluster.hosts[index].wipe_disk()
-        cluster.closing_stores[index].record = KeyDirectoryRecord()  # It would prevent that fetch.
+        cluster.key_stores[index].record = KeyDirectoryRecord()  # It would prevent that fetch.
     cluster.recover_servers([1, 2, 3, 4], may_discard_commits)
     cluster.world.run_for(7)
     cluster.start_servers([0])
@@ -354,7 +354,7 @@ def test_status_names_the_holder_that_has_not_consented():
 @pytest.mark.parametrize("offset", [0, 150], ids=["encoding", "signature"])
 def test_damaged_commit_proof_names_its_file_and_the_remedy(offset):
     cluster, _ = stop_cluster_after_backup()
-    store = cluster.closing_stores[0]
+    store = cluster.key_stores[0]
     proof = bytearray(store.record.commit_proof)
     proof[offset] ^= 0x40
     store.record = replace(store.record, commit_proof=bytes(proof))

@@ -72,7 +72,7 @@ def slow_down_directories(cluster, index, data_fsync_s, key_fsync_s):
     host = cluster.hosts[index]
     host.extra_fsync_s = data_fsync_s
     # One fsync of the file, and one of its directory.
-    cluster.closing_stores[index].schedule_write = lambda write: host.runtime.schedule(
+    cluster.key_stores[index].schedule_write = lambda write: host.runtime.schedule(
         2 * key_fsync_s, write
     )
 

@@ -52,10 +52,10 @@ class FaultyTransport(PeerTransport):
                 connection.transport.abort()
 
 
-def create_attacker(runtime, storage, manifest, roll, identity, closing_store):
+def create_attacker(runtime, storage, manifest, roll, identity, key_store):
     """Return a node that runs the simulation's attacks once it has the behavior `every_attack`."""
     coalition = attacks.Coalition({runtime.server_index: identity.signing_key}, set())
-    arguments = (storage, manifest, roll, identity, closing_store)
+    arguments = (storage, manifest, roll, identity, key_store)
 
     def poll_behaviors():
         if "every_attack" in settings["behaviors"]:

@@ -33,7 +33,7 @@ class LifecycleServer:
             manifest,
             identity.signing_key,
             machine,
-            deployment.closing_stores[runtime.server_index],
+            deployment.key_stores[runtime.server_index],
         )
         self.context = NodeContext(
             runtime,
@@ -47,7 +47,7 @@ class LifecycleServer:
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
             ReserveProver(runtime, manifest, machine, identity.signing_key),
         )
-        self.lifecycle = Lifecycle(self.context, deployment.closing_stores[runtime.server_index])
+        self.lifecycle = Lifecycle(self.context, deployment.key_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation
         # These servers store no evidence, so they demand none.
         self.mirror_service = MirrorService(self.context, SimpleNamespace(missing_clusters=set()))
@@ -66,7 +66,7 @@ class LifecycleDeployment:
             closes_at_s=START_WALL_TIME_S + close_s,
             grace_s=grace_s,
         )
-        self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
+        self.key_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.rng = Random(f"ceremony-{seed}")
         regions = [server.region for server in self.election.manifest.servers]
         self.world = World(seed, regions, lambda *io: LifecycleServer(self, *io))

@@ -62,7 +62,7 @@ def test_result_follows_the_grace_within_three_seconds(deployment):
     deployment.wait_for_phase(Phase.DECRYPTED, timeout_s=3)
     root = deployment.wait_for_leader().state.compute_closing_root()
     for share in deployment.list_entries(DecryptionShared):
-        assert deployment.closing_stores[share.server].record.decrypted_root == root
+        assert deployment.key_stores[share.server].record.decrypted_root == root
 
 
 def test_invalid_statement_is_not_counted(deployment):
@@ -88,7 +88,7 @@ def test_close_waits_for_the_subtotal_of_an_open_cluster(deployment):
     deployment.run_until_time(GRACE_END_S - 1)
     committed = open_cluster(deployment)
     deployment.world.run_for(MIN_ABORT_AGE_S - 2)
-    assert all(store.record.root is None for store in deployment.closing_stores)
+    assert all(store.record.root is None for store in deployment.key_stores)
     deployment.commit_entries(committed)
     deployment.wait_for_phase(Phase.DECRYPTED, timeout_s=3)
     assert deployment.get_distinct_counts() == {(0, 10)}
@@ -172,7 +172,7 @@ def test_server_stores_the_root_with_a_certificate_of_the_final_total(deployment
     deployment.wait_for_phase(Phase.DECRYPTED)
     state = deployment.wait_for_leader().state
     for statement in state.closing_entry.statements:
-        record = deployment.closing_stores[statement.server_index].record
+        record = deployment.key_stores[statement.server_index].record
         assert record.root == state.compute_closing_root()
         verify_checkpoint(state.manifest, record.certificate)
         assert state.grace_ended_index < record.certificate.size <= state.closed_index
@@ -181,7 +181,7 @@ def test_server_stores_the_root_with_a_certificate_of_the_final_total(deployment
 def test_servers_that_signed_another_root_prevent_a_second_close_in_every_term(deployment):
     hosts = deployment.list_hosts_from_leader()
     for host in hosts[:2]:
-        deployment.closing_stores[host.index].record = KeyDirectoryRecord(root=OTHER_ROOT)
+        deployment.key_stores[host.index].record = KeyDirectoryRecord(root=OTHER_ROOT)
     deployment.run_until_time(GRACE_END_S + 5)
     replace_leader(deployment)
     deployment.world.run_for(120)
@@ -191,9 +191,9 @@ def test_servers_that_signed_another_root_prevent_a_second_close_in_every_term(d
 
 
 def test_one_server_with_another_root_does_not_block_the_result(deployment):
-    deployment.closing_stores[0].record = KeyDirectoryRecord(root=OTHER_ROOT)
+    deployment.key_stores[0].record = KeyDirectoryRecord(root=OTHER_ROOT)
     deployment.wait_for_phase(Phase.DECRYPTED)
-    assert deployment.closing_stores[0].record.root == OTHER_ROOT
+    assert deployment.key_stores[0].record.root == OTHER_ROOT
 
 
 @pytest.mark.parametrize("fault", ["other_total", "no_quorum"])
@@ -211,7 +211,7 @@ def test_no_share_is_released_of_a_total_that_no_quorum_signed(deployment, monke
     monkeypatch.undo()
     deployment.world.run_for(10)
     assert not deployment.list_entries(DecryptionShared)
-    assert all(store.record.decrypted_root is None for store in deployment.closing_stores)
+    assert all(store.record.decrypted_root is None for store in deployment.key_stores)
     assert "withholds its share" in deployment.wait_for_leader().lifecycle.describe_blocker()
 
 
@@ -233,7 +233,7 @@ def test_leader_that_hides_live_servers_does_not_block_the_result(deployment, mo
 def test_no_second_decryption_share_is_released(deployment, monkeypatch):
     monkeypatch.setattr(KeyGeneration, "get_key_share", lambda _: None)
     deployment.wait_for_phase(Phase.CLOSED)
-    for store in deployment.closing_stores[:3]:
+    for store in deployment.key_stores[:3]:
         store.record = KeyDirectoryRecord().decrypt_root(OTHER_ROOT)
     monkeypatch.undo()
     deployment.world.run_for(10)
@@ -254,9 +254,7 @@ def test_minority_checkpoint_releases_no_root_and_no_share(deployment, monkeypat
         deployment.wait_for_phase(phase)
     monkeypatch.setattr(Replica, "checkpoint", property(get_minority_checkpoint))
     deployment.run_until_time(GRACE_END_S + 3)
-    assert {store.record.root is None for store in deployment.closing_stores} == {
-        phase is Phase.OPEN
-    }
+    assert {store.record.root is None for store in deployment.key_stores} == {phase is Phase.OPEN}
     deployment.world.run_for(3)
     assert not deployment.list_entries(DecryptionShared)
     monkeypatch.undo()
@@ -309,7 +307,7 @@ def test_close_succeeds_in_a_ring_of_one_way_cuts():
 def test_server_with_a_hung_key_directory_neither_signs_nor_decrypts(deployment):
     """A write on the event loop would bypass `schedule_write`, and block a real server."""
     leader = deployment.list_hosts_from_leader()[0].index
-    store, pending_writes = deployment.closing_stores[leader], []
+    store, pending_writes = deployment.key_stores[leader], []
     store.schedule_write = pending_writes.append
     deployment.count_ballots(range(10), 4)
     deployment.world.run_until(lambda: None not in deployment.get_distinct_counts(), 120)

@@ -48,7 +48,7 @@ def recover_servers(deployment, hosts, stale_count, may_discard_commits=False):
 
 def list_signers_first(deployment):
     return sorted(
-        deployment.hosts, key=lambda host: not deployment.closing_stores[host.index].record.root
+        deployment.hosts, key=lambda host: not deployment.key_stores[host.index].record.root
     )
 
 
@@ -65,10 +65,10 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
     deployment, restored_count, expected_counts
 ):
     hosts = list_signers_first(deployment)[:QUORUM]
-    for store in deployment.closing_stores:
+    for store in deployment.key_stores:
         store.segments.clear()
     for host in hosts[:restored_count]:
-        deployment.closing_stores[host.index].record = KeyDirectoryRecord()
+        deployment.key_stores[host.index].record = KeyDirectoryRecord()
     recover_servers(deployment, hosts, stale_count=QUORUM, may_discard_commits=True)
     assert deployment.get_distinct_counts() == {expected_counts}
     has_recovered = any(server.state.recoveries for server in deployment.world.list_programs())
@@ -79,14 +79,14 @@ def test_older_logs_yield_a_second_total_only_if_no_key_directory_has_the_close(
 def test_one_key_directory_restores_the_close_to_older_logs(deployment, restored_count):
     hosts = list_signers_first(deployment)[:QUORUM]
     for host in hosts[:restored_count]:
-        deployment.closing_stores[host.index].record = KeyDirectoryRecord()
+        deployment.key_stores[host.index].record = KeyDirectoryRecord()
     recover_servers(deployment, hosts, stale_count=QUORUM)
     assert deployment.get_distinct_counts() == {FINAL_COUNTS}
 
 
 @pytest.mark.parametrize("has_certificate", [True, False], ids=["0.4.0", "0.3.0"])
 def test_upgrade_after_the_result_stores_the_close(deployment, has_certificate):
-    for host, store in zip(deployment.hosts, deployment.closing_stores, strict=True):
+    for host, store in zip(deployment.hosts, deployment.key_stores, strict=True):
         certificate = store.record.certificate if has_certificate else None
         store.record = KeyDirectoryRecord(root=store.record.root, certificate=certificate)
         store.segments.clear()
@@ -101,7 +101,7 @@ def test_upgrade_after_the_result_stores_the_close(deployment, has_certificate):
 def test_server_with_only_a_signed_root_admits_no_voter_to_a_reopened_ledger():
     deployment = LifecycleDeployment(3, close_s=400)
     deployment.wait_for_phase(Phase.OPEN)
-    host, store = deployment.hosts[0], deployment.closing_stores[0]
+    host, store = deployment.hosts[0], deployment.key_stores[0]
     assert not host.program.clock.has_grace_expired()
     host.crash()
     store.record = KeyDirectoryRecord(root=bytes(32))
@@ -116,7 +116,7 @@ def test_upgrade_of_a_long_ledger_stores_the_opening():
     for batch_index in range(10):
         deployment.commit_entries(*(GraceStarted(500 * batch_index + i) for i in range(500)))
     deployment.world.run_for(2)
-    host, store = deployment.hosts[0], deployment.closing_stores[0]
+    host, store = deployment.hosts[0], deployment.key_stores[0]
     host.crash()
     store.segments.clear()
     host.start()
@@ -129,7 +129,7 @@ def test_upgrade_of_a_long_ledger_stores_the_opening():
 def test_damaged_copies_of_the_close_are_ignored(deployment):
     hosts = list_signers_first(deployment)[:QUORUM]
     for host in hosts[1:]:
-        segments = deployment.closing_stores[host.index].segments
+        segments = deployment.key_stores[host.index].segments
         data = bytearray(segments[SegmentKind.CLOSE])
         data[len(data) * (host.index + 1) // 10] ^= 1
         segments[SegmentKind.CLOSE] = bytes(data)

@@ -151,14 +151,14 @@ def test_outage_starts_at_the_failure_with_one_current_disk(old_disk_count, are_
     deployment.run_until_time(50)
     hosts = deployment.list_hosts_from_leader()
     lost_hosts = hosts[1 + old_disk_count :]
-    records = [store.record for store in deployment.closing_stores]
+    records = [store.record for store in deployment.key_stores]
     for host in hosts[1 : 1 + old_disk_count]:
         host.crash()
     deployment.run_until_time(100)
     for host in hosts:
         host.wipe_disk() if host in lost_hosts else host.crash()
     for host in lost_hosts if are_keys_restored else ():
-        deployment.closing_stores[host.index].record = records[host.index]
+        deployment.key_stores[host.index].record = records[host.index]
     recover_hosts(deployment, hosts)
     check_outages(deployment, (100, deployment.world.now_s - 10))
 
@@ -661,7 +661,7 @@ def test_restored_key_directories_do_not_change_the_outage_of_a_recovery():
     deployment = LifecycleDeployment(5, close_s=1000)
     deployment.run_until_time(20)
     backups = [host.disk.create_snapshot() for host in deployment.hosts]
-    key_backups = deepcopy(deployment.closing_stores[:3])
+    key_backups = deepcopy(deployment.key_stores[:3])
     deployment.run_until_time(30)
     deployment.world.isolate_servers([0, 1])
     deployment.run_until_time(40)
@@ -669,7 +669,7 @@ def test_restored_key_directories_do_not_change_the_outage_of_a_recovery():
     deployment.run_until_time(100)
     for host, backup in zip(deployment.hosts, backups, strict=True):
         host.restore_disk(backup)
-    deployment.closing_stores[:3] = key_backups
+    deployment.key_stores[:3] = key_backups
     recover_hosts(deployment, deployment.hosts)
     check_outages(deployment, (20, deployment.world.now_s - 10))
 
@@ -680,7 +680,7 @@ def test_recovery_with_restored_key_directories_covers_six_outages(restored_coun
     deployment = LifecycleDeployment(5, close_s=1000)
     deployment.run_until_time(20)
     backups = [host.disk.create_snapshot() for host in deployment.hosts]
-    key_backups = deepcopy(deployment.closing_stores[:restored_count])
+    key_backups = deepcopy(deployment.key_stores[:restored_count])
     for start_s in range(30, 210, 30):
         deployment.run_until_time(start_s)
         deployment.world.isolate_servers([0, 1])
@@ -689,7 +689,7 @@ def test_recovery_with_restored_key_directories_covers_six_outages(restored_coun
     deployment.run_until_time(220)
     for host, backup in zip(deployment.hosts, backups, strict=True):
         host.restore_disk(backup)
-    deployment.closing_stores[:restored_count] = key_backups
+    deployment.key_stores[:restored_count] = key_backups
     recover_hosts(deployment, deployment.hosts)
     check_outages(deployment, (20, deployment.world.now_s - 10))
 

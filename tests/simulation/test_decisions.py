@@ -92,7 +92,7 @@ def test_close_waits_for_the_paper_ballots(election, online_count, paper_counts,
     election.world.run_for(120)
     state = election.get_state()
     assert (state.phase, state.term) == (Phase.OPEN, term)
-    assert not any(store.record.root for store in election.closing_stores)
+    assert not any(store.record.root for store in election.key_stores)
     assert "ruvera postal count" in election.list_honest_nodes()[0].lifecycle.describe_blocker()
     submit_entries(election, create_paper_entry(state, sum(paper_counts), (paper_counts,)))
     wait_for_phase(election, Phase.DECRYPTED)
@@ -177,9 +177,7 @@ def test_cancellation_under_load_tells_every_voter_and_decrypts_nothing(seed):
         assert state.size == size and not state.open_clusters and not state.decryption_shares
         assert not election.deposits.has_stored_shares()
         assert not any(node.describe_blockers() for node in election.list_honest_nodes())
-        roots = {
-            (store.record.root, store.record.decrypted_root) for store in election.closing_stores
-        }
+        roots = {(store.record.root, store.record.decrypted_root) for store in election.key_stores}
         assert roots == {(compute_cancellation_root(REASON), None)}
 
 
@@ -196,7 +194,7 @@ def test_recovery_from_older_disks_cannot_undo_a_cancellation(election):
     election.world.run_for(200)
     wait_for_phase(election, Phase.CANCELLED)
     assert election.get_state().cancellation_reason == REASON
-    assert not any(store.record.decrypted_root for store in election.closing_stores)
+    assert not any(store.record.decrypted_root for store in election.key_stores)
 
 
 def test_request_without_a_quorum_changes_nothing(election):

@@ -27,12 +27,12 @@ GRACE_S = 10
 
 def create_snapshots(election):
     election.world.run_for(5)
-    hosts = zip(election.world.hosts, election.closing_stores, strict=True)
+    hosts = zip(election.world.hosts, election.key_stores, strict=True)
     return [(host.disk.create_snapshot(), s.record, copy(s.segments)) for host, s in hosts]
 
 
 def restart_servers(election, snapshots=None, *, has_consent):
-    for host, store in zip(election.world.hosts, election.closing_stores, strict=True):
+    for host, store in zip(election.world.hosts, election.key_stores, strict=True):
         election.crash_server(host.index)
         if snapshots:
             disk, store.record, segments = snapshots[host.index]

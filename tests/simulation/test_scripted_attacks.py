@@ -93,7 +93,7 @@ def test_close_after_another_prefix_decrypts_no_second_total():
         election.run_round(second_proposer, receivers=[2, 3])
         election.leader.hand_back()
         finish_election(election, RESULT_TIMEOUT_S)
-        assert len({store.record.decrypted_root for store in election.closing_stores} - {None}) == 1
+        assert len({store.record.decrypted_root for store in election.key_stores} - {None}) == 1
 
 
 def test_partition_during_key_generation_commits_one_election_key():
@@ -178,7 +178,7 @@ def test_certificate_without_a_quorum_binds_no_server_to_a_closing_root():
         )
         election.run_steps(election.leader.send_round(proposer, election.peers))
         election.world.run_for(0.2)
-        assert not any(store.record.root for store in election.closing_stores)
+        assert not any(store.record.root for store in election.key_stores)
         for index in election.malicious_servers:
             election.crash_server(index)
         finish_election(election, RESULT_TIMEOUT_S)
@@ -260,7 +260,7 @@ def test_dropped_commit_of_a_higher_term_halts_no_recovered_server():
         dropped = election.branches[-1]
         # Restored disks and key directories lack those terms, so the recovery uses a lower one.
         for host, snapshot in snapshots.items():
-            election.closing_stores[host.index].record = KeyDirectoryRecord()
+            election.key_stores[host.index].record = KeyDirectoryRecord()
             host.restore_disk(snapshot)
         election.crash_server(FIRST_LEADER)
         operators.recover_ledger()

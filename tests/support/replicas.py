@@ -46,7 +46,7 @@ class Server:
             cluster.manifest,
             cluster.signing_keys[self.index],
             self,
-            cluster.closing_stores[self.index],
+            cluster.key_stores[self.index],
             cluster.relay_group_size,
         )
         if isinstance(runtime, MaliciousRuntime):
@@ -128,7 +128,7 @@ class ReplicaCluster:
         self.checkpoints: dict[Checkpoint, set[int]] = {}  # with their signers
         self.attacks: dict[int, set[Attack]] = {}  # by malicious server; set before it starts
         self.dropped_branch_servers: set[int] = set()
-        self.closing_stores = [MemoryKeyDirectoryStore() for _ in self.indexes]
+        self.key_stores = [MemoryKeyDirectoryStore() for _ in self.indexes]
         self.voters_by_term: defaultdict[int, set[int]] = defaultdict(set)
         self.world: World[Server] = World(
             seed,

@@ -14,7 +14,7 @@ class Snapshot:
     def __init__(self, election):
         self._election = election
         self._disks = [host.disk.create_snapshot() for host in election.world.hosts]
-        self._records = [store.record for store in election.closing_stores]
+        self._records = [store.record for store in election.key_stores]
 
     def restore_servers(self, with_keys):
         """Stop all servers, and replace their directories."""
@@ -23,7 +23,7 @@ class Snapshot:
             election.crash_server(host.index)
             host.restore_disk(self._disks[host.index])
             if with_keys:
-                election.closing_stores[host.index].record = self._records[host.index]
+                election.key_stores[host.index].record = self._records[host.index]
 
 
 def cast_ballots(election):

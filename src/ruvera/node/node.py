@@ -41,10 +41,10 @@ class TallyNode:
         manifest: Manifest,
         roll: Roll,
         identity: ServerIdentity,
-        closing_store: KeyDirectoryStore,
+        key_store: KeyDirectoryStore,
     ) -> None:
         machine = ElectionMachine(manifest, snapshot_secret=identity.signing_key.seed)
-        replica = Replica(runtime, storage, manifest, identity.signing_key, machine, closing_store)
+        replica = Replica(runtime, storage, manifest, identity.signing_key, machine, key_store)
         liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
@@ -62,7 +62,7 @@ class TallyNode:
             reserve,
         )
         self.context = context
-        self.lifecycle = Lifecycle(context, closing_store)
+        self.lifecycle = Lifecycle(context, key_store)
         self.clock = self.lifecycle.clock
         self.placement = placement = Placement(context, self.clock)
         self.evidence = EvidenceFetcher(context)

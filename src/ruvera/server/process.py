@@ -31,12 +31,12 @@ from ruvera.server.admission import (
     raise_descriptor_limit,
 )
 from ruvera.server.announcements import Announcements
-from ruvera.server.closing_store import BackgroundKeyDirectoryStore
 from ruvera.server.core_dumps import disable_core_dumps
 from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.server.http_api import create_application
+from ruvera.server.key_directory_store import BackgroundKeyDirectoryStore
 from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.metrics import ServerCollector
@@ -145,11 +145,11 @@ async def start_components(
     if (worker_count := options.worker_count) is None:
         worker_count = compute_default_worker_count(manifest, server_index)
     runtime.worker_pool.start_workers(manifest, worker_count)
-    closing_store = BackgroundKeyDirectoryStore(options.key_directory, manifest.digest)
-    resources.callback(closing_store.close)
-    closing_store.register_election()
+    key_store = BackgroundKeyDirectoryStore(options.key_directory, manifest.digest)
+    resources.callback(key_store.close)
+    key_store.register_election()
     node = TallyNode(
-        runtime, storage, manifest, configuration.roll, configuration.identity, closing_store
+        runtime, storage, manifest, configuration.roll, configuration.identity, key_store
     )
     call_or_abort(node.start)
     resources.callback(asyncio.create_task(_await_opening(node, options.key_directory)).cancel)

@@ -8,10 +8,10 @@ class Backup:
         cluster.world.run_for(5)
         self.cluster, self.size = cluster, len(cluster.committed)
         self.disks = [host.disk.create_snapshot() for host in cluster.hosts]
-        self.records = [store.record for store in cluster.closing_stores]
+        self.records = [store.record for store in cluster.key_stores]
 
     def restore_servers(self, servers, with_keys=False):
         for index in servers:
             self.cluster.hosts[index].restore_disk(self.disks[index])
             if with_keys:
-                self.cluster.closing_stores[index].record = self.records[index]
+                self.cluster.key_stores[index].record = self.records[index]

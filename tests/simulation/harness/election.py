@@ -163,7 +163,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         monitors = (self.ledger, self.privacy, self.outcomes, self.deposits)
         self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.
-        self.closing_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
+        self.key_stores = [MemoryKeyDirectoryStore() for _ in range(server_count)]
         self.devices: list[SimulatedDevice] = []
         self.reserve_devices: list[SimulatedDevice] = []
         self.trustees: list[SimulatedTrustee] = []
@@ -419,7 +419,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             self.manifest,
             self.configuration.roll,
             identity,
-            self.closing_stores[runtime.server_index],
+            self.key_stores[runtime.server_index],
         )
 
     def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:

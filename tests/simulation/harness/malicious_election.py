@@ -94,6 +94,6 @@ class MaliciousElection(SimulatedElection):
         if index not in self.malicious_servers:
             return create_node(runtime)
         self.coalition.signing_keys[index] = self.configuration.identities[index].signing_key
-        self.closing_stores[index] = MemoryKeyDirectoryStore()
+        self.key_stores[index] = MemoryKeyDirectoryStore()
         self.attackers[index] = MaliciousServer(runtime, self.coalition, create_node)
         return self.attackers[index].node

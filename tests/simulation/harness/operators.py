@@ -46,7 +46,7 @@ class Operators:
             logger.info("restoring the key directory of server %d", index)
             self._election.fault_names.append("restore_key_directory")
             self._election.crash_server(index)
-            self._election.closing_stores[index].record = KeyDirectoryRecord()
+            self._election.key_stores[index].record = KeyDirectoryRecord()
             self._world.hosts[index].start()
 
     def lose_disks(self) -> None:

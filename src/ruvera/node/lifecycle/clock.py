@@ -24,13 +24,13 @@ class ElectionClock:
     """The period, as a function of the committed ledger, the live time and the majority's time."""
 
     def __init__(
-        self, context: NodeContext, closing_store: KeyDirectoryStore, exchange: StatementExchange
+        self, context: NodeContext, key_store: KeyDirectoryStore, exchange: StatementExchange
     ) -> None:
         self._context = context
         self._time = MajorityTime(context)
         self._ticker = Ticker(context, self._time, exchange)
         # A restored ledger may end before the close that this server has signed.
-        record = closing_store.read_record()
+        record = key_store.read_record()
         self._has_signed_close = record.root is not None or record.decrypted_root is not None
 
     def start(self) -> None:

@@ -19,17 +19,17 @@ from ruvera.runtime import ConditionalTimer
 class Lifecycle:
     """One server's election clock, key generation, closing and decryption."""
 
-    def __init__(self, context: NodeContext, closing_store: KeyDirectoryStore) -> None:
+    def __init__(self, context: NodeContext, key_store: KeyDirectoryStore) -> None:
         self._context = context
         self.exchange = StatementExchange(context)
-        self.clock = ElectionClock(context, closing_store, self.exchange)
+        self.clock = ElectionClock(context, key_store, self.exchange)
         self.key_generation = KeyGeneration(context, self.clock, self.exchange)
-        self.closing = Closing(context, self.clock, self.exchange, closing_store)
+        self.closing = Closing(context, self.clock, self.exchange, key_store)
         self.officer_waiver = OfficerWaiver(context, self.clock, self.exchange)
         self.leader_monitor = LeaderMonitor(context, self.clock)
         self.live_list_monitor = LiveListMonitor(context)
         self.abort_consent = AbortConsent(context, self.exchange)
-        self.decryption = Decryption(context, self.key_generation, closing_store)
+        self.decryption = Decryption(context, self.key_generation, key_store)
         self.rollback_reporter = RollbackReporter(context)
         self._is_opening_saved = False
 

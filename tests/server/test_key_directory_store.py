@@ -9,7 +9,7 @@ from contextlib import closing
 import pytest
 
 from ruvera.errors import InputError
-from ruvera.server.closing_store import BackgroundKeyDirectoryStore
+from ruvera.server.key_directory_store import BackgroundKeyDirectoryStore
 
 
 def test_queued_updates_share_one_write_on_another_thread(tmp_path, monkeypatch):
