@@ -148,7 +148,7 @@ def test_seated_device_needs_no_proof_for_its_fallback(cluster, voter):
 def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):
     assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
     assert voter.deliver_frame(cluster.roster) is None
-    voter.apply_step(voter.load_device().give_up())
+    voter.apply_step(voter.load_device().end_cast())
     voter.cast_ballot(1)
     assert get_deposit_kind(voter) is frames.DepositKind.EXCLUSIVE
     assert voter.deliver_frame(create_unchecked_roster(list(cluster.members.values()))) is None
@@ -218,7 +218,7 @@ def test_proof_is_no_receipt(voter):
     assert step.result is None
     assert device.deposit_proof.cast_duration_s == 2
     assert device.deposit_proof.message.startswith("Your ballot is deposited, and you may leave.")
-    result = device.give_up().result
+    result = device.end_cast().result
     assert (result.outcome, result.reason, result.receipt) == (
         Outcome.VOTE_AGAIN,
         "deposited",
@@ -228,7 +228,7 @@ def test_proof_is_no_receipt(voter):
 
 def test_unproven_deposit_ends_without_a_claim(voter):
     voter.deliver_frame(EXCLUSIVE)
-    assert voter.load_device().give_up().result.reason == "no_receipt"
+    assert voter.load_device().end_cast().result.reason == "no_receipt"
 
 
 def test_exclusive_proof_erases_the_choice_and_the_deposit_stays_repeatable(voter):
@@ -281,7 +281,7 @@ def test_proof_is_withdrawn_once_a_gateway_lacks_the_deposit(ledger, voter, answ
     device.build_hello(0)
     deliver_from(device, "second", frame)
     assert device.deposit_proof is None
-    assert device.give_up().result.reason == "no_receipt"
+    assert device.end_cast().result.reason == "no_receipt"
 
 
 def test_withdrawn_proof_returns_only_with_an_honest_server(ledger, voter):

@@ -129,7 +129,7 @@ def test_exposure_outlasts_a_later_roster_and_a_timeout(cluster):
     cluster.abort_cluster()
     voter = cluster.members[1]
     assert voter.deliver_frame(create_unchecked_roster(list(cluster.members.values()))) is None
-    voter.apply_step(voter.load_device().give_up())
+    voter.apply_step(voter.load_device().end_cast())
     voter.cast_ballot(0)
     assert voter.join.header.exposure_count
 
@@ -170,7 +170,7 @@ def test_abort_of_another_cluster_is_no_exclusion(cluster, ledger):
 
 def test_timeout_erases_the_choice_and_keeps_the_dealt_attempt(cluster):
     voter = cluster.members[1]
-    voter.apply_step(voter.load_device().give_up())
+    voter.apply_step(voter.load_device().end_cast())
     assert voter.result.outcome is Outcome.VOTE_AGAIN
     assert msgspec.msgpack.decode(voter.state)["encrypted_choice"] == b""
     voter.cast_ballot(1)
@@ -240,7 +240,7 @@ def test_cast_that_follows_an_unresolved_seat_deposits_a_fallback_after_its_abor
     voters = start_voters(ledger, range(10))
     cluster, voter = ScriptedCluster(voters), voters[0]
     cluster.collect_deals([1])
-    voter.apply_step(voter.load_device().give_up())
+    voter.apply_step(voter.load_device().end_cast())
     voter.cast_ballot(0)
     cluster.abort_cluster()
     assert (voter.result, voter.join.header.exposure_count) == (None, 1)

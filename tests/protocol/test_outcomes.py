@@ -128,7 +128,7 @@ def test_delays_confirm_no_refusal(refused_s, delay_ms):
     deliver_from_gateways(device, frames.Refused(frames.RefusalReason.WRONG_CODE), 1)
     voter.wall_time_s += 275 - refused_s
     assert deliver_from_gateways(device, frames.RetryAfter(delay_ms), SERVER_COUNT).result is None
-    assert device.give_up().result.outcome is Outcome.VOTE_AGAIN
+    assert device.end_cast().result.outcome is Outcome.VOTE_AGAIN
 
 
 def test_seat_in_a_cluster_that_never_opened_ends_once_an_honest_gateway_says_so():

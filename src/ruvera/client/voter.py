@@ -346,7 +346,7 @@ class VoterClient:
         return None
 
     def _finish_cast(self) -> CastResult:
-        return self._apply_step(self.device.give_up()).result or build_result("no_receipt")
+        return self._apply_step(self.device.end_cast()).result or build_result("no_receipt")
 
     def _apply_step(self, step: Step) -> Step:
         """Start to persist the state of `step`. Await the write before sending any frame."""

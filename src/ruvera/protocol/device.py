@@ -320,9 +320,9 @@ class Device:
         """Ignore every cluster's frame from now on, and have the next Hello request a deposit."""
         self._state.is_exclusive = True
 
-    def give_up(self) -> Step:
+    def end_cast(self) -> Step:
         """End the cast at the client's own deadline."""
-        return self._tracker.give_up()
+        return self._tracker.end_cast()
 
     def _get_attempt(self) -> Attempt:
         if self._state.attempt is None:

@@ -114,7 +114,7 @@ class StatusTracker:
                 return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
         if self.is_casting and state.receipt is not None:
             is_agreed = self._claims.confirm_denial(None, self.gateway_name)
-            return self.give_up() if is_agreed else Step(retry_after_s=0.0)
+            return self.end_cast() if is_agreed else Step(retry_after_s=0.0)
         if state.attempt is None and welcome.period is Period.BEFORE_OPENING:
             if not self._confirm_refusal(RefusalReason.NOT_OPEN):
                 return Step(retry_after_s=0.0)
@@ -169,7 +169,7 @@ class StatusTracker:
         self.is_casting = False
         return Step(encode(self._state), result=build_result(reason))
 
-    def give_up(self) -> Step:
+    def end_cast(self) -> Step:
         """End the cast at the client's own deadline."""
         if self._depositor.proof is not None:
             return self.finish_cast("deposited")

@@ -108,7 +108,7 @@ def check_device_histories(election: SimulatedElection, results: list[ServerResu
     devices = [*election.devices, *election.reserve_devices]
     histories = [_build_history(index, device) for index, device in enumerate(devices)]
     violations = check_history(
-        [_erase_excused_outcome(election, item) for item in histories],
+        [_erase_exempt_outcome(election, item) for item in histories],
         [_build_stored_subtotal(entry) for entry in election.ledger.subtotals],
         results,
         election.close_s - MAX_CLOCK_ERROR_S,
@@ -145,10 +145,10 @@ def _is_receipt_dropped(election: SimulatedElection, history: DeviceHistory) -> 
     )
 
 
-def _erase_excused_outcome(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
+def _erase_exempt_outcome(election: SimulatedElection, history: DeviceHistory) -> DeviceHistory:
     is_postal = history.reason == "postal" and history.voter_index in election.marked_voters
-    is_excused = is_postal or _is_receipt_dropped(election, history)
-    return replace(history, outcome="vote_again") if is_excused else history
+    is_exempt = is_postal or _is_receipt_dropped(election, history)
+    return replace(history, outcome="vote_again") if is_exempt else history
 
 
 def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> None:

@@ -195,7 +195,7 @@ export class VoterClient {
     // A page that was suspended past its deadline has not yet asked whether its ballot counted.
     const servers = rotation.listServers(Math.ceil(LOOK_UP_FACTOR * (manifest.faultLimit + 1)));
     const step = await this.#lookUpReceipt(servers, FINAL_LOOKUP_TIMEOUT_MS);
-    return step?.result ?? (await this.persistStep(this.device.giveUp())).result;
+    return step?.result ?? (await this.persistStep(this.device.endCast())).result;
   }
 
   /** Returns the result of a cast, or null if the connection ends without one. */

@@ -254,7 +254,7 @@ export class Device {
   /** Continues the stored cast. One that has no join yet has lost its choice. */
   resume(): Step {
     this.#tracker.isActive = true;
-    return this.#state.attempt ? {} : this.giveUp();
+    return this.#state.attempt ? {} : this.endCast();
   }
 
   /** Returns the first frame of a connection without a Hello. It has nothing of the choice. */
@@ -391,7 +391,7 @@ export class Device {
   }
 
   /** Ends the cast at the client's own deadline. */
-  giveUp(): FinalStep {
+  endCast(): FinalStep {
     return this.#tracker.finishCast(this.depositProof ? "deposited" : "no_receipt");
   }
 

@@ -146,7 +146,7 @@ test("a proof is withdrawn if the gateway of a later Hello keeps the cast in its
   expect(device.depositProof).not.toBeNull();
   await device.buildHello(0);
   await device.handleFrame(heartbeat);
-  expect(device.giveUp().result.reason).toBe("no_receipt");
+  expect(device.endCast().result.reason).toBe("no_receipt");
 });
 
 test("a seated page makes a valid fallback from a new join", async () => {
