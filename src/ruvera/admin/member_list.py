@@ -11,13 +11,13 @@ from hashlib import sha256
 from pathlib import Path
 from tempfile import TemporaryFile
 
-from ruvera.admin.doubts import MAX_LISTED_ROWS, Decisions, UndecidedRowsError
 from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import IdentityRule
 from ruvera.admin.member_columns import MemberColumns, NameColumns, read_columns
 from ruvera.admin.member_table import MemberTable
 from ruvera.admin.row_parser import DecimalIdError, RawRow, RowBatch, RowParser
 from ruvera.admin.row_store import LineSample, RowStore, decode_row
+from ruvera.admin.row_warnings import MAX_LISTED_ROWS, Decisions, UndecidedRowsError
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import KEYS_PER_TASK, compute_process_count
@@ -177,7 +177,7 @@ class MemberList:
 
 @contextmanager
 def open_member_list(path: Path, options: ReadOptions) -> Iterator[MemberList]:
-    """Yield the members in `path`, or raise an InputError that lists faulty or doubtful lines."""
+    """Yield the members in `path`, or raise an InputError that lists faulty or flagged lines."""
     check_csv_file(path)
     encoding = options.encoding
     with TemporaryFile() as stream:

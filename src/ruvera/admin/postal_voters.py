@@ -8,10 +8,10 @@ from secrets import token_bytes
 
 from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.codes_file import CodeRow, CodesFile
-from ruvera.admin.doubts import MAX_LISTED_ROWS
 from ruvera.admin.member import fold_search_text, split_name
 from ruvera.admin.member_list import ReadOptions, open_member_list
 from ruvera.admin.row_store import decode_row
+from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError
 from ruvera.client.api import ApiClient
 from ruvera.client.electorate_queries import fetch_voted_flags

@@ -6,7 +6,6 @@ from collections import defaultdict
 from copy import deepcopy
 from functools import partial
 
-from ruvera.admin.doubts import Doubt
 from ruvera.admin.duplicates import encode_key
 from ruvera.admin.eligibility import EligibilityFilter, ValueCounts
 from ruvera.admin.member import (
@@ -18,6 +17,7 @@ from ruvera.admin.member import (
 )
 from ruvera.admin.member_columns import MemberColumns
 from ruvera.admin.row_store import LineSample, MemberRow
+from ruvera.admin.row_warnings import RowWarning
 from ruvera.admin.total_rows import TotalCandidate, describe_total_candidate
 from ruvera.errors import InputError
 from ruvera.serialization import encode
@@ -59,7 +59,7 @@ class RowBatch:
         self.errors: list[tuple[int, str]] = []
         self.line_numbers = array("I")
         self.encoded_rows: list[bytes] = []
-        self.doubts: dict[int, list[Doubt]] = {}
+        self.warnings: dict[int, list[RowWarning]] = {}
         self.id_keys: list[int] = []
         self.address_keys: list[int] = []
         self.total_candidates: list[TotalCandidate | None] = []
@@ -71,7 +71,7 @@ class RowBatch:
 
 
 class RowParser:
-    """The settings of one file. Every row becomes a member, a note, a doubt or an error."""
+    """The settings of one file. Every row becomes a member, a note, a warning or an error."""
 
     def __init__(
         self,
@@ -123,32 +123,32 @@ class RowParser:
                 raise DecimalIdError
             member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
             notes["IDs whose number format was removed"].add_line(line_number)
-        if doubt := self._find_invalid_id(member, len(cells)):
+        if warning := self._find_invalid_id(member, len(cells)):
             batch.total_candidates.append(None)
-            self._add_row(batch, line_number, MemberRow(member, other_cells), [doubt])
+            self._add_row(batch, line_number, MemberRow(member, other_cells), [warning])
             return
         batch.lines_by_cell_count[len(cells)].add_line(line_number)
         validate_member(member, "".join(other_cells))
         has_address = is_email_address(member.email)
-        is_eligible, doubts = batch.eligibility.is_eligible(other_cells), []
+        is_eligible, warnings = batch.eligibility.is_eligible(other_cells), []
         candidate = describe_total_candidate(line_number, member, cells, has_address, is_eligible)
         batch.total_candidates.append(candidate)
         if last_line_number > line_number and self._has_merged_rows(cells):
             description = f"quotation marks merge lines {line_number} to {last_line_number}"
             description += " into one member; remove stray ones"
             # An ineligible row is still reported, because the merged rows may be eligible.
-            doubts.append(Doubt("quotes", description, is_certain=not is_eligible))
+            warnings.append(RowWarning("quotes", description, is_certain=not is_eligible))
         if not is_eligible:
-            if doubts:
-                self._add_row(batch, line_number, MemberRow(member, other_cells), doubts)
+            if warnings:
+                self._add_row(batch, line_number, MemberRow(member, other_cells), warnings)
             return
         for index in self._columns.unknown_indexes:
             batch.value_counts[index].add_value(other_cells[index])
         if self._columns.may_be_header(line_number, cells):
             description = f"if this is the header, delete line {header.first_line_number}"
-            doubts.append(Doubt("header", description))
+            warnings.append(RowWarning("header", description))
         if member.email and not has_address:
-            doubts.append(Doubt("email", f"{member.email!r} is not one email address"))
+            warnings.append(RowWarning("email", f"{member.email!r} is not one email address"))
         if not member.email and "email" in header.columns:
             notes[NO_ADDRESS_NOTE].add_line(line_number)
         if is_rounded_id(member.member_id):
@@ -156,8 +156,8 @@ class RowParser:
                 f"a spreadsheet rounded member_id {member.member_id!r} to scientific notation; "
                 "export the list again with that column as text"
             )
-            doubts.append(Doubt("rounded-id", description))
-        self._add_row(batch, line_number, MemberRow(member, other_cells), doubts)
+            warnings.append(RowWarning("rounded-id", description))
+        self._add_row(batch, line_number, MemberRow(member, other_cells), warnings)
         rule = self._identity_rule
         batch.id_keys.append(encode_key(rule.compute_id_key(member.member_id), line_number))
         if address := rule.compute_address_key(member, other_cells):
@@ -166,25 +166,27 @@ class RowParser:
             batch.lines_by_feature[feature].append(0 if has_address else line_number)
 
     @staticmethod
-    def _add_row(batch: RowBatch, line_number: int, row: MemberRow, doubts: list[Doubt]) -> None:
+    def _add_row(
+        batch: RowBatch, line_number: int, row: MemberRow, warnings: list[RowWarning]
+    ) -> None:
         batch.line_numbers.append(line_number)
         batch.encoded_rows.append(encode(row))
-        if doubts:
-            batch.doubts[line_number] = doubts
+        if warnings:
+            batch.warnings[line_number] = warnings
 
-    def _find_invalid_id(self, member: Member, cell_count: int) -> Doubt | None:
+    def _find_invalid_id(self, member: Member, cell_count: int) -> RowWarning | None:
         """The kind "no-id" is separate from "non-member", because its row may be a member's."""
         member_id, header = member.member_id, self._header
         description = f"{member_id!r} is not a member_id"
         if not member_id:
-            return Doubt("no-id", "member_id is empty", is_certain=True)
+            return RowWarning("no-id", "member_id is empty", is_certain=True)
         if _MISSING_VALUE_PATTERN.fullmatch(member_id):
-            return Doubt("no-id", f"{member_id!r} is an error or null value", is_certain=True)
+            return RowWarning("no-id", f"{member_id!r} is an error or null value", is_certain=True)
         if _NON_MEMBER_ID_PATTERN.match(member_id) or member == self._header_member:
-            return Doubt("non-member", description, is_certain=True)
+            return RowWarning("non-member", description, is_certain=True)
         if cell_count == 1 < len(header.columns) and re.search(r"[ ,;|]", member_id):
             description += f"; separate cells with {header.delimiter!r}"
-            return Doubt("no-id", description, is_certain=True)
+            return RowWarning("no-id", description, is_certain=True)
         return None
 
     def _has_merged_rows(self, cells: list[str]) -> bool:

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 from itertools import accumulate, islice, pairwise
 from typing import BinaryIO
 
-from ruvera.admin.doubts import MAX_LISTED_ROWS
 from ruvera.admin.member import Member
+from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.serialization import Decoder, Record
 
 _ROWS_PER_READ = 4096

@@ -39,7 +39,7 @@ class IdTotals:
 
     def __init__(self) -> None:
         self.possible_total_lines: set[int] = set()
-        self._count = self._sum = self._doubtful_sum = 0
+        self._count = self._sum = self._flagged_sum = 0
         # Rows without a valid ID, which a spreadsheet may count.
         self._invalid_count = 0
         # Both counts at the last two totals, since the last one may be a member.
@@ -71,14 +71,14 @@ class IdTotals:
         is_sum = (
             self._count >= _MIN_ROW_COUNT
             and number > 0
-            and 0 <= number - self._sum <= self._doubtful_sum
+            and 0 <= number - self._sum <= self._flagged_sum
         )
         is_total = has_label or (is_count and 2 * number < self._min_number)
         may_be_total = (is_count or is_sum) and number - 1 != self._latest_number
         self._latest_number = number
         if is_total:  # It may still be a member, whom a later total includes.
             self._invalid_count += 1
-            self._doubtful_sum += number
+            self._flagged_sum += number
             if is_count:
                 self._group_starts.append((self._count, self._invalid_count))
         else:

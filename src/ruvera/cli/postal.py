@@ -12,11 +12,11 @@ from msgspec.structs import astuple
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.csv_output import escape_cell, format_rows, write_csv_parts
-from ruvera.admin.doubts import MAX_LISTED_ROWS
 from ruvera.admin.member_list import ReadOptions
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
 from ruvera.admin.postal_voters import find_listed_members, mark_postal_voters
+from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.api.decision_messages import DecisionStatus
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.cli import approvals

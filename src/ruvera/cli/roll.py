@@ -10,10 +10,10 @@ import click
 
 from ruvera.admin.codes import check_output_paths, issue_codes, validate_page_url
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodesFile
-from ruvera.admin.doubts import Decisions, UndecidedRowsError, write_report
 from ruvera.admin.member import normalize_text
 from ruvera.admin.member_count import check_member_count, write_members
 from ruvera.admin.member_list import DEFAULT_ENCODING, MemberList, ReadOptions, open_member_list
+from ruvera.admin.row_warnings import Decisions, UndecidedRowsError, write_report
 from ruvera.cli.client_support import print_line
 from ruvera.cli.officer_support import (
     FILE,

@@ -1,4 +1,4 @@
-"""Doubtful rows of a member list, and the officer's decisions on them."""
+"""Flagged rows of a member list, and the officer's decisions on them."""
 
 import csv
 import json
@@ -22,10 +22,10 @@ _ROW_KEY_PATTERN = re.compile(r"row-[0-9a-f]{16}")
 _REPORT_COLUMNS = ("decision", "line", "member_id", "name", "email", "doubt", "row_key")
 
 
-class Doubt(NamedTuple):
-    """One reason to doubt a row.
+class RowWarning(NamedTuple):
+    """One reason to flag a row.
 
-    A row with a doubt that `is_certain` can be corrected or skipped, but not kept.
+    A row with a warning that `is_certain` can be corrected or skipped, but not kept.
     """
 
     kind: str
@@ -33,41 +33,41 @@ class Doubt(NamedTuple):
     is_certain: bool = False
 
 
-class DoubtfulRow(NamedTuple):
+class FlaggedRow(NamedTuple):
     """A row with its (member_id, name, email). `row_key` survives edits of other rows."""
 
     line_number: int
     cells: tuple[str, ...]
     row_key: str
-    doubts: Sequence[Doubt]
+    warnings: Sequence[RowWarning]
 
     @property
     def can_be_kept(self) -> bool:
         """Whether the officer may give this row a vote."""
-        return not any(doubt.is_certain for doubt in self.doubts)
+        return not any(warning.is_certain for warning in self.warnings)
 
-    def describe_doubts(self) -> str:
-        """Return all doubts with their kinds."""
-        text = "; ".join(f"[{doubt.kind}] {doubt.description}" for doubt in self.doubts)
+    def describe_warnings(self) -> str:
+        """Return all warnings with their kinds."""
+        text = "; ".join(f"[{warning.kind}] {warning.description}" for warning in self.warnings)
         return text if self.can_be_kept else f"{text} (cannot be kept)"
 
 
 class UndecidedRowsError(InputError):
     """The member list has `rows` that the officer must correct, keep or skip."""
 
-    def __init__(self, path: Path, rows: Sequence[DoubtfulRow]) -> None:
+    def __init__(self, path: Path, rows: Sequence[FlaggedRow]) -> None:
         kind_counts = Counter(
-            kind for row in rows for kind in dict.fromkeys(doubt.kind for doubt in row.doubts)
+            kind for row in rows for kind in dict.fromkeys(warning.kind for warning in row.warnings)
         )
         totals = (f"{kind}: {count}" for kind, count in kind_counts.most_common(MAX_LISTED_ROWS))
         lines = [f"{path}: these rows need a decision:"]
         lines += [
-            f"  line {row.line_number}: {row.describe_doubts()}" for row in rows[:MAX_LISTED_ROWS]
+            f"  line {row.line_number}: {row.describe_warnings()}" for row in rows[:MAX_LISTED_ROWS]
         ]
         lines += [
             f"Doubtful rows: {len(rows)} ({', '.join(totals)})",
             "Correct the file, or pass --keep or --skip with line numbers or a kind, such as "
-            f"--skip {rows[0].line_number} or --skip {rows[0].doubts[0].kind!r}. A kept row gets "
+            f"--skip {rows[0].line_number} or --skip {rows[0].warnings[0].kind!r}. A kept row gets "
             "one vote. `ruvera roll check --report FILE` lists all rows for a spreadsheet.",
         ]
         super().__init__("\n".join(lines))
@@ -76,7 +76,7 @@ class UndecidedRowsError(InputError):
 
 @dataclass(frozen=True, slots=True)
 class Decisions:
-    """Whether to keep a doubtful row, by line number, row key or kind of doubt."""
+    """Whether to keep a flagged row, by line number, row key or kind of warning."""
 
     _is_kept: dict[int | str, bool] = field(default_factory=dict)
 
@@ -113,18 +113,18 @@ class Decisions:
             except (csv.Error, InputError) as error:
                 raise InputError(f"{path}: {error}") from error
 
-    def check_line_numbers(self, doubtful_line_numbers: set[int]) -> None:
+    def check_line_numbers(self, flagged_line_numbers: set[int]) -> None:
         """Raise InputError for a decision on another line, as after an edit of the list."""
         for key in self._is_kept:
-            if isinstance(key, int) and key not in doubtful_line_numbers:
+            if isinstance(key, int) and key not in flagged_line_numbers:
                 raise InputError(f"--keep or --skip names line {key}, which is not doubtful")
 
-    def decide_row(self, row: DoubtfulRow) -> bool | None:
+    def decide_row(self, row: FlaggedRow) -> bool | None:
         """Return whether to keep `row`, or None. A decision on the row overrides one on a kind."""
         is_kept = self._is_kept.get(row.line_number, self._is_kept.get(row.row_key))
         if is_kept is not None:
             return None if is_kept and not row.can_be_kept else is_kept
-        results = {self._is_kept.get(doubt.kind) for doubt in row.doubts}
+        results = {self._is_kept.get(warning.kind) for warning in row.warnings}
         if False in results:
             return False
         return None if None in results or not row.can_be_kept else True
@@ -145,10 +145,10 @@ class Decisions:
             raise InputError(f"the decision for {key!r} is both keep and skip")
 
 
-def write_report(path: Path, rows: Iterable[DoubtfulRow]) -> list[Path]:
+def write_report(path: Path, rows: Iterable[FlaggedRow]) -> list[Path]:
     """Write `rows` with an empty decision column, and return the paths of the new files."""
     cells = (
-        ("", str(row.line_number), *row.cells, row.describe_doubts(), row.row_key) for row in rows
+        ("", str(row.line_number), *row.cells, row.describe_warnings(), row.row_key) for row in rows
     )
     return write_csv_parts(
         path, _REPORT_COLUMNS, format_rows(map(escape_cell, row) for row in cells)
