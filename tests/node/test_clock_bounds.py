@@ -17,7 +17,7 @@ CLOCK_ERRORS_S = (5, 20, 45, 100, 7200)
 
 
 class LivenessRecorder:
-    """Runs `deployment`, checks each server's bounds, and records the true times of its liveness."""
+    """Runs `deployment`, checks each server's bounds, and records the true times of liveness."""
 
     def __init__(self, deployment):
         self.deployment = deployment
