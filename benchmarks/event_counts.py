@@ -12,6 +12,7 @@ Run from the repository root:
 import gc
 from collections import Counter, defaultdict
 from collections.abc import Callable
+from math import inf
 from pathlib import Path
 from random import Random
 from time import thread_time
@@ -26,7 +27,6 @@ from ruvera.simulator.workload import read_trace
 from tests.simulation.harness.event_loop import VirtualEventLoop
 from tests.simulation.harness.world import SimulatedRuntime, SimulatedStorage
 
-WARM_UP_S = 8.0
 execute_event = SimulatedRuntime.execute
 
 
@@ -76,13 +76,21 @@ class EventCounter:
 @click.command()
 @click.argument("trace_path", type=click.Path(exists=True, path_type=Path))
 @click.option("--servers", "server_count", default=200, show_default=True)
-@click.option("--window-s", default=4.0, show_default=True, help=f"After {WARM_UP_S} s.")
+@click.option("--window-s", type=(float, float), default=(8, 12), help="Times in the trace.")
+@click.option("--close-s", default=inf, help="The closing time in the trace.")
 @click.option("--rows", "row_count", default=70, show_default=True)
-def run_benchmark(trace_path: Path, server_count: int, window_s: float, row_count: int) -> None:
+def run_benchmark(
+    trace_path: Path,
+    server_count: int,
+    window_s: tuple[float, float],
+    close_s: float,
+    row_count: int,
+) -> None:
     """Replay the start of TRACE_PATH, and print the rates in the window."""
     rows = read_trace(trace_path).values()
     voter_count = max(row.voter_index for row in rows) + 1
-    replay, counter = Replay(0, server_count, voter_count + RESERVE_SIZE), EventCounter()
+    replay = Replay(0, server_count, voter_count + RESERVE_SIZE, TRACE_START_S + close_s)
+    counter, duration_s = EventCounter(), window_s[1] - window_s[0]
     devices = [*map(TimedDevice, rows), *create_reserve(voter_count)]
 
     replay.open_election(leader_region=1)
@@ -92,21 +100,21 @@ def run_benchmark(trace_path: Path, server_count: int, window_s: float, row_coun
             loop.create_task(replay.run_device(device, Random(index)))
             for index, device in enumerate(devices)
         ]
-        replay.run_for(TRACE_START_S + WARM_UP_S - replay.now_s)
+        replay.run_for(TRACE_START_S + window_s[0] - replay.now_s)
         first_index = len(replay.entries)
         gc.disable()
         with patch.object(SimulatedRuntime, "execute", lambda *item: counter.execute(*item)):
-            replay.run_for(window_s)
+            replay.run_for(duration_s)
         counts = Counter(type(entry).__name__ for entry in replay.entries[first_index:])
         for task in tasks:
             task.cancel()
         replay.run_for(0.01)
     leader = replay.contexts[0].replica.leader_index
     click.echo("The leader:")
-    counter.print_rates([leader], window_s, row_count // 4)
+    counter.print_rates([leader], duration_s, row_count // 4)
     click.echo("A mean follower:")
-    counter.print_rates([i for i in range(server_count) if i != leader], window_s, row_count)
-    click.echo(f"Entries/s: { {name: count / window_s for name, count in counts.items()} }")
+    counter.print_rates([i for i in range(server_count) if i != leader], duration_s, row_count)
+    click.echo(f"Entries/s: { {name: count / duration_s for name, count in counts.items()} }")
 
 
 if __name__ == "__main__":

@@ -19,11 +19,14 @@ class EncryptedTotal:
     def __init__(self, slot_count: int) -> None:
         self._sums = (Ciphertext(IDENTITY, IDENTITY),) * slot_count
         self._batch: list[bytes] = []
+        self._subtotal_count = 0
 
     def add_subtotal(self, ciphertexts: bytes) -> None:
         """Add `ciphertexts`, a valid encoding of one ciphertext for each slot."""
         self._batch.append(ciphertexts)
-        if len(self._batch) >= _SUM_BATCH_SIZE:
+        self._subtotal_count += 1
+        # Both states then have the same batches, even after a snapshot has flushed one of them.
+        if self._subtotal_count % _SUM_BATCH_SIZE == 0:
             self._flush_batch()
 
     def get_ciphertexts(self) -> tuple[Ciphertext, ...]:
@@ -34,7 +37,7 @@ class EncryptedTotal:
 
     def __copy__(self) -> "EncryptedTotal":
         result = EncryptedTotal(len(self._sums))
-        result._sums = self.get_ciphertexts()
+        result._sums, result._subtotal_count = self.get_ciphertexts(), self._subtotal_count
         return result
 
     def _flush_batch(self) -> None:
