@@ -96,19 +96,15 @@ def run_benchmark(
     replay.open_election(leader_region=1)
     with replay.start_trustees():
         loop = VirtualEventLoop(replay)
-        tasks = [
+        for index, device in enumerate(devices):
             loop.create_task(replay.run_device(device, Random(index)))
-            for index, device in enumerate(devices)
-        ]
         replay.run_for(TRACE_START_S + window_s[0] - replay.now_s)
         first_index = len(replay.entries)
         gc.disable()
         with patch.object(SimulatedRuntime, "execute", lambda *item: counter.execute(*item)):
             replay.run_for(duration_s)
         counts = Counter(type(entry).__name__ for entry in replay.entries[first_index:])
-        for task in tasks:
-            task.cancel()
-        replay.run_for(0.01)
+    loop.close()
     leader = replay.contexts[0].replica.leader_index
     click.echo("The leader:")
     counter.print_rates([leader], duration_s, row_count // 4)

@@ -3,7 +3,7 @@
 import pytest
 
 from ruvera.consensus.liveness import MAX_LAG_S, SILENCE_TIMEOUT_S
-from ruvera.consensus.messages import AcknowledgementBatch
+from ruvera.consensus.messages import AcknowledgementBatch, Append, RelayRequest
 from ruvera.runtime import call_periodically
 from tests.support.replicas import start_cluster
 
@@ -85,4 +85,25 @@ def test_malicious_relays_delay_few_rounds_and_depose_no_leader(start_attack, se
     for _ in range(100):
         cluster.commit_payloads(timeout_s=1)
     assert cluster.world.now_s - start_s < 100 * 2 * USUAL_COMMIT_S
+    assert cluster.get_replica(0).term == term
+
+
+def block_relayed_rounds(cluster, receivers):
+    leader = cluster.find_leader()
+    cluster.world.message_filters.append(
+        lambda sender, receiver, item: (
+            receiver not in receivers
+            or not (
+                isinstance(item, RelayRequest) or (isinstance(item, Append) and sender != leader)
+            )
+        )
+    )
+
+
+def test_silent_servers_sign_an_overdue_round():
+    cluster = start_cluster(25)
+    block_relayed_rounds(cluster, cluster.list_followers()[: 26 - cluster.manifest.quorum])
+    term = cluster.get_replica(0).term
+    for _ in range(5):
+        cluster.commit_payloads(timeout_s=2)
     assert cluster.get_replica(0).term == term

@@ -66,11 +66,20 @@ def test_own_stall_evicts_no_region(election, leader):
 
 
 def test_timeout_grows_after_a_region_has_stalled(election, leader):
-    servers, is_mute = list_region(leader, 1), False
-    election.world.message_filters.append(
-        lambda sender, _, message: not (is_mute and sender in servers and isinstance(message, Pong))
-    )
+    servers, is_mute, pongs = list_region(leader, 1), False, []
+
+    def filter_message(sender, receiver, message):
+        is_regional_pong = sender in servers and isinstance(message, Pong)
+        if is_regional_pong and receiver == leader.leader_index:
+            pongs.append(message)
+        return not (is_mute and is_regional_pong)
+
+    election.world.message_filters.append(filter_message)
     for stall_s in (0.25, 0.45):
+        # A stall of 0.25 s spans two pings only if it begins soon after a reply.
+        pongs.clear()
+        election.world.run_until(lambda: pongs, 1, poll_interval_s=0.01)
+        election.world.run_for(0.02)
         is_mute = True
         assert list_evicted_servers(election, leader, stall_s) == []
         is_mute = False

@@ -93,6 +93,7 @@ class EndorsementCollector:
         """Send endorsers the incomplete `certificate`, and ask the same ones next."""
         self._previewed_endorsers = self._select_endorsers(())
         self._context.runtime.broadcast(self._previewed_endorsers, SignaturePreview(certificate))
+        self._surge.send_preview()
 
     def request_endorsements(
         self,

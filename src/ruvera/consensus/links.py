@@ -3,7 +3,8 @@
 Such a follower acknowledges through its relay, but submits entries, and relays, directly.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
+from math import inf
 
 from ruvera.runtime import Runtime
 from ruvera.serialization import Record
@@ -35,17 +36,28 @@ class LinkMonitor:
     def send_probes(self, now_s: float) -> None:
         """Send the probes that are due."""
         servers = [i for i, time_s in self._next_probe_times_s.items() if now_s >= time_s]
-        for server in servers:
-            self._next_probe_times_s[server] = now_s + LINK_RETRY_INTERVAL_S
-            self._deadlines_s.setdefault(server, now_s + LINK_TIMEOUT_S)
         if servers:
+            self._record_probes(servers, now_s)
             self._runtime.broadcast(servers, LinkProbe())
 
+    def take_next_probes(self, servers: Sequence[int], count: int, now_s: float) -> list[int]:
+        """Return the `count` of `servers` whose probes are due first. The caller sends those."""
+        times_s, deadlines_s = self._next_probe_times_s, self._deadlines_s
+        shuffled = self._runtime.rng.sample(servers, len(servers))
+        selected = sorted(shuffled, key=lambda i: (i in deadlines_s, times_s.get(i, inf)))[:count]
+        self._record_probes([i for i in selected if i in times_s and i not in deadlines_s], now_s)
+        return selected
+
     def record_reply(self, server: int, now_s: float) -> None:
-        """Record that a LinkReply of `server` arrived at `now_s`."""
+        """Record that the reply of `server` to a probe arrived at `now_s`."""
         if self._deadlines_s.pop(server, None) is not None:
             self._next_probe_times_s[server] = now_s + LINK_PROBE_INTERVAL_S
 
     def list_unlinked_servers(self, now_s: float) -> set[int]:
         """Return the servers that have answered no probe for LINK_TIMEOUT_S."""
         return {server for server, time_s in self._deadlines_s.items() if now_s >= time_s}
+
+    def _record_probes(self, servers: list[int], now_s: float) -> None:
+        for server in servers:
+            self._next_probe_times_s[server] = now_s + LINK_RETRY_INTERVAL_S
+            self._deadlines_s.setdefault(server, now_s + LINK_TIMEOUT_S)

@@ -1,7 +1,7 @@
 """One server's replica of the ledger: the public interface, and the routing of messages."""
 
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 
 from ruvera.consensus.campaign import FirstRound
@@ -128,7 +128,7 @@ class Replica:
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
         self._subscribe(WritePending, self._handle_write_pending)
         self._subscribe(LinkProbe, lambda sender, _: runtime.send(sender, LinkReply()))
-        self._subscribe(LinkReply, self._handle_link_reply)
+        self._subscribe(LinkReply, lambda sender, _: self.record_link_reply(sender))
         self._subscribe(Append, self._handle_append)
         self._subscribe(SignaturePreview, endorser.handle_preview)
         self._subscribe(PayloadPreview, endorser.handle_payload_preview)
@@ -290,6 +290,17 @@ class Replica:
         """On the leader, list `servers` as not live until each acknowledges another round."""
         if self._leader is not None:
             self._leader.evict_servers(servers)
+
+    def take_link_probes(self, servers: Sequence[int], count: int) -> list[int]:
+        """On the leader, return up to `count` of `servers`, whose links the caller then tests."""
+        if self._leader is None:
+            return []
+        return self._leader.links.take_next_probes(servers, count, self._context.clock.get_time_s())
+
+    def record_link_reply(self, server: int) -> None:
+        """Record that `server` has directly answered a direct message of this server."""
+        if self._leader is not None:
+            self._leader.links.record_reply(server, self._context.clock.get_time_s())
 
     def suspect_leader(self, reason: str) -> None:
         """Stop following the leader for a while. It is deposed if a quorum does so."""
@@ -453,10 +464,6 @@ class Replica:
     def _handle_write_pending(self, sender: int, message: WritePending) -> None:
         if self._leader is not None and message.term == self.term:
             self._leader.handle_write_pending(sender, message)
-
-    def _handle_link_reply(self, sender: int, _reply: LinkReply) -> None:
-        if self._leader is not None:
-            self._leader.links.record_reply(sender, self._context.clock.get_time_s())
 
     def _handle_endorsement(self, sender: int, message: Endorsement) -> None:
         if self._leader is not None:

@@ -14,8 +14,8 @@ from ruvera.consensus.messages import PayloadPreview
 SURGE_START_RATE = 200.0
 SURGE_END_RATE = 100.0
 RATE_WINDOW_S = 2.0
-# A preview costs the leader a message to each endorser. The rest is checked during the round.
-PREVIEW_PAYLOAD_COUNT = 16
+# A preview costs the leader a message to each endorser, unless it accompanies a SignaturePreview.
+PREVIEW_PAYLOAD_COUNT = 32
 PREVIEW_BYTES = 64 * 1024
 
 
@@ -88,11 +88,17 @@ class SurgeEndorsers:
             self._unsent_payloads = [item for item in self._unsent_payloads if item not in batch]
         return tuple([self._preview_numbers.pop(item, item) for item in payloads])
 
-    def _preview_payload(self, payload: bytes) -> None:
+    def send_preview(self) -> None:
+        """Send the endorsers the queued payloads that they lack, if there are any."""
         payloads, first_number = self._unsent_payloads, self._next_preview_number
-        payloads.append(payload)
-        if len(payloads) >= PREVIEW_PAYLOAD_COUNT or sum(map(len, payloads)) >= PREVIEW_BYTES:
+        if payloads and self.servers:
             self._preview_numbers |= {item: i for i, item in enumerate(payloads, first_number)}
             self._unsent_payloads, self._next_preview_number = [], first_number + len(payloads)
             preview = PayloadPreview(first_number, tuple(payloads))
             self._context.runtime.broadcast(self.servers, preview)
+
+    def _preview_payload(self, payload: bytes) -> None:
+        payloads = self._unsent_payloads
+        payloads.append(payload)
+        if len(payloads) >= PREVIEW_PAYLOAD_COUNT or sum(map(len, payloads)) >= PREVIEW_BYTES:
+            self.send_preview()

@@ -42,12 +42,16 @@ class RegionWatch:
                 silent_servers += servers
             elif wait.tick_count <= 1:
                 answering_count += len(servers)
-            probe_count = OVERDUE_PROBE_COUNT if wait.is_pending else PROBE_COUNT
-            runtime.broadcast(runtime.rng.sample(servers, min(probe_count, len(servers))), Ping())
+            if wait.is_pending:
+                receivers = runtime.rng.sample(servers, min(OVERDUE_PROBE_COUNT, len(servers)))
+            else:  # These pings replace most of the ledger's own probes.
+                receivers = replica.take_link_probes(servers, PROBE_COUNT)
+            runtime.broadcast(receivers, Ping())
             wait.start()
         if silent_servers and answering_count >= self._context.manifest.quorum:
             replica.evict_servers(silent_servers)
 
     def _handle_pong(self, sender: int) -> None:
+        self._context.replica.record_link_reply(sender)
         if wait := self._waits.get(self._regions[sender]):
             wait.record_reply()
