@@ -579,11 +579,11 @@ async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, 
 
 
 async def test_upgrade_sets_no_socket_option(deployment, sessions, monkeypatch):
-    connection = await open_websocket(deployment.manifest.servers[0])
+    reader, writer = await deployment.open_stream()
     monkeypatch.setattr(socket.socket, "setsockopt", set_option := Mock())
-    await connection.send(b"open")
-    await wait_until(lambda: sessions and sessions[0].frames == [b"open"])
-    await connection.close()
+    writer.write(UPGRADE_REQUEST)
+    assert b" 101 " in await reader.readuntil(b"\r\n\r\n")
+    writer.transport.abort()
     set_option.assert_not_called()
 
 

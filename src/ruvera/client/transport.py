@@ -1,6 +1,7 @@
 """The connection between a device and its gateway."""
 
 import asyncio
+import socket
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -130,6 +131,9 @@ class WebSocketConnection:
             self._protocol.connection_made(self._transport)
         else:
             self._protocol.transport.send(WSMsgType.BINARY, frame)
+        if not self._transport.is_closing():
+            # The kernel has reset this if it sent a delayed acknowledgement.
+            delay_acknowledgements(self._transport.get_extra_info("socket"))
 
     async def receive(self) -> bytes:
         """Return the next frame."""
@@ -157,9 +161,7 @@ async def open_websocket(server: ServerInfo) -> Connection:
     tcp_transport, receiver = await _connect_tcp(server)
     context, transport = get_pinned_context(server.certificate, is_websocket=True), None
     if not tcp_transport.is_closing():
-        tcp_socket = tcp_transport.get_extra_info("socket")
-        delay_acknowledgements(tcp_socket)
-        reset_on_close(tcp_socket)
+        delay_acknowledgements(tcp_transport.get_extra_info("socket"))
         transport = await loop.start_tls(
             tcp_transport, receiver, context, server_hostname=server.host
         )
@@ -173,7 +175,17 @@ async def _connect_tcp(server: ServerInfo) -> tuple[asyncio.Transport, _Receiver
     loop = asyncio.get_running_loop()
 
     async def connect_address(address: ServerInfo) -> tuple[asyncio.Transport, _Receiver]:
-        return await loop.create_connection(_Receiver, address.host, address.port)
+        tcp_socket = socket.socket(socket.AF_INET6 if ":" in address.host else socket.AF_INET)
+        try:
+            tcp_socket.setblocking(False)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            delay_acknowledgements(tcp_socket)  # The ClientHello then acknowledges the SYN.
+            reset_on_close(tcp_socket)
+            await loop.sock_connect(tcp_socket, (address.host, address.port))
+            return await loop.create_connection(_Receiver, sock=tcp_socket)
+        except BaseException:
+            tcp_socket.close()
+            raise
 
     async def close_unused(connection: tuple[asyncio.Transport, _Receiver]) -> None:
         connection[0].abort()
