@@ -29,6 +29,8 @@ PROGRESS_TIMEOUT_S = 45.0
 MIN_PROGRESS_TIMEOUT_S = 12.0
 # Under overload, each change costs a handshake.
 QUEUED_PROGRESS_TIMEOUT_S = 200.0
+QUEUED_TIMEOUT_FACTOR = 3.0
+MAX_QUEUED_EXPONENT = 3
 # Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 MAX_IDLE_RECONNECT_DELAY_S = 2.0
 
@@ -66,6 +68,7 @@ class GatewayLink:
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
         self._preferred_servers: list[ServerInfo] = []
+        self._queueing_servers: set[str] = set()
         self._was_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
         self._servers, self._next_server = servers, next(servers)
@@ -94,8 +97,12 @@ class GatewayLink:
         if self.gateway is not None:
             if reason is WaitReason.LOBBY:
                 self.backoff.reset()  # The gateway has admitted the cast.
-            self._was_queued |= reason is WaitReason.QUEUED
-            timeout_s = self.queued_timeout_s if self._was_queued else self.progress_timeout_s
+            if reason is WaitReason.QUEUED:
+                self._was_queued = True
+                self._queueing_servers.add(self.gateway.server.name)
+            timeout_s = (
+                self._get_queued_timeout_s() if self._was_queued else self.progress_timeout_s
+            )
             self._progress_deadline_s = self._progress_s + timeout_s
             # On a slow link, even an immediate answer takes longer than the slack.
             self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S
@@ -169,6 +176,11 @@ class GatewayLink:
         """Release every connection and task."""
         await self._cancel_connect()
         await self._close_gateway("the client is done")
+
+    def _get_queued_timeout_s(self) -> float:
+        """Each further gateway that states a queue makes a real overload more likely."""
+        factor = QUEUED_TIMEOUT_FACTOR ** min(len(self._queueing_servers) - 1, MAX_QUEUED_EXPONENT)
+        return min(factor * self.queued_timeout_s, QUEUED_PROGRESS_TIMEOUT_S)
 
     def _start_connect(self) -> asyncio.Task[Gateway]:
         if self._connect_task is None:

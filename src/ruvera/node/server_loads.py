@@ -39,17 +39,20 @@ MIN_REPORT_LIFETIME_S = 5 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
 MIN_STALL_S = PEER_TIMEOUT_S / 2
 STALL_MEMORY_S = 30 * PEER_TIMEOUT_S
+BACKLOG_MEMORY_S = 3 * PEER_TIMEOUT_S
 
 
 class LoadReport(Record, frozen=True, tag="load_report"):
     """The share of the time in which the sender's event loop was busy, and that loop's lag.
 
-    `has_stalled` is true for STALL_MEMORY_S after one timer was late by MIN_STALL_S.
+    `has_stalled` is true for STALL_MEMORY_S after one timer was late by MIN_STALL_S, and
+    `has_backlog` for BACKLOG_MEMORY_S after casts or deposits waited for capacity.
     """
 
     cpu_percent: Annotated[int, Meta(ge=0, le=100)]
     lag_ms: Annotated[int, Meta(ge=0, le=MAX_LAG_MS)]
     has_stalled: bool = False
+    has_backlog: bool = False
 
     @property
     def load(self) -> float:
@@ -59,7 +62,7 @@ class LoadReport(Record, frozen=True, tag="load_report"):
     @property
     def is_idle(self) -> bool:
         """Whether this says no more than the absence of a report."""
-        return self.load <= IDLE_LOAD and not self.has_stalled
+        return self.load <= IDLE_LOAD and not self.has_stalled and not self.has_backlog
 
     @property
     def weight(self) -> float:
@@ -76,17 +79,18 @@ class ServerLoads:
 
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
     one that a quarter of the servers and more than f reach. `has_stalls` follows the same rule.
+    `has_backlog` needs that many servers in any case, so that all of them agree.
     """
 
     def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
         self.mean_load = IDLE_LOAD
         self.lag_s = 0.0
-        self.has_stalls = False
-        self._stall_expiry_s = -inf
+        self.has_stalls = self.has_backlog = False
+        self._stall_expiry_s = self._backlog_expiry_s = -inf
         self._runtime = runtime
         self._replica = replica
         self._server_count = server_count = manifest.server_count
-        self._lag_rank = max(manifest.fault_limit + 1, server_count // 4)
+        self._min_reporter_count = max(manifest.fault_limit + 1, server_count // 4)
         self._interval_s = max(
             MIN_REPORT_INTERVAL_S, server_count / MAX_REPORTS_PER_TICK * TICK_INTERVAL_S
         )
@@ -100,12 +104,12 @@ class ServerLoads:
 
     @property
     def has_reports(self) -> bool:
-        """Whether any server is above IDLE_LOAD, or has stalled."""
+        """Whether any server's report is not idle."""
         return bool(self._loads)
 
     @property
     def is_reporting(self) -> bool:
-        """Whether this server is above IDLE_LOAD, or has stalled."""
+        """Whether this server's report is not idle."""
         return self._runtime.server_index in self._loads
 
     @property
@@ -157,16 +161,20 @@ class ServerLoads:
             self.has_stalls = True
             self._stall_expiry_s = self._runtime.get_monotonic_s() + STALL_MEMORY_S
 
+    def record_backlog(self) -> None:
+        """Record that casts or deposits wait for this server's capacity."""
+        self._backlog_expiry_s = self._runtime.get_monotonic_s() + BACKLOG_MEMORY_S
+
     def record_sample(self, cpu_share: float, lag_s: float) -> None:
         """Record this server's smoothed measurements, and send the reports that are due."""
-        runtime = self._runtime
+        runtime, now_s = self._runtime, self._runtime.get_monotonic_s()
         lag_ms = min(max(round(1000 * lag_s), 0), MAX_LAG_MS)
-        has_stalled = runtime.get_monotonic_s() < self._stall_expiry_s
-        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_stalled)
+        has_stalled, has_backlog = now_s < self._stall_expiry_s, now_s < self._backlog_expiry_s
+        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_stalled, has_backlog)
         self._handle_report(runtime.server_index, report)
         if not report.is_idle:
             self._send_reports(report)
-        if (now_s := runtime.get_monotonic_s()) >= self._next_summary_s:
+        if now_s >= self._next_summary_s:
             self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
             self._summarize_reports(now_s)
 
@@ -196,9 +204,13 @@ class ServerLoads:
             del self._reports[server], self._loads[server], self._weights[server]
         own_index = self._runtime.server_index
         self.mean_load = self.get_mean_load(self._replica.live_servers or [own_index])
-        lags_ms = nlargest(self._lag_rank, (item.lag_ms for item, _ in self._reports.values()))
+        lags_ms = nlargest(
+            self._min_reporter_count, (item.lag_ms for item, _ in self._reports.values())
+        )
         own_report, _ = self._reports.get(own_index, (_IDLE_REPORT, 0.0))
-        common_lag_ms = lags_ms[-1] if len(lags_ms) == self._lag_rank else 0
+        common_lag_ms = lags_ms[-1] if len(lags_ms) == self._min_reporter_count else 0
         self.lag_s = max(own_report.lag_ms, common_lag_ms) / 1000
         stall_count = sum(item.has_stalled for item, _ in self._reports.values())
-        self.has_stalls = own_report.has_stalled or stall_count >= self._lag_rank
+        self.has_stalls = own_report.has_stalled or stall_count >= self._min_reporter_count
+        backlog_count = sum(item.has_backlog for item, _ in self._reports.values())
+        self.has_backlog = backlog_count >= self._min_reporter_count

@@ -21,6 +21,7 @@ const PROGRESS_TIMEOUT_MS = 45_000;
 const MIN_PROGRESS_TIMEOUT_MS = 12_000;
 // Under overload, each change costs a handshake.
 const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
+const QUEUED_TIMEOUT_FACTOR = 3;
 // Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 const MAX_IDLE_RECONNECT_DELAY_MS = 2000;
 
@@ -54,6 +55,7 @@ export class GatewayLink {
   #lastRegion?: number;
   #wasReferred = false;
   #wasQueued = false;
+  readonly #queueingServers = new Set<string>();
   #progressMs = Infinity;
   #isInterrupted = false;
   #notifyReceiver?: () => void;
@@ -75,6 +77,7 @@ export class GatewayLink {
   /** Starts a failover unless the gateway sends a frame within `delayMs`. */
   expectFrame(delayMs: number, isQueued = false): void {
     this.#wasQueued ||= isQueued;
+    if (isQueued && this.connection) this.#queueingServers.add(this.connection.server.name);
     const roundTripMs = this.connection?.roundTripMs ?? 0;
     // On a slow link, even an immediate answer takes longer than the slack.
     this.#isTimeoutRoutine = delayMs === 0 && roundTripMs > FRAME_SLACK_MS;
@@ -153,7 +156,10 @@ export class GatewayLink {
   }
 
   #getTimeUntilStallMs(): number {
-    const timeoutMs = this.#wasQueued ? this.queuedTimeoutMs : this.progressTimeoutMs;
+    // Each further gateway that states a queue makes a real overload more likely.
+    const factor = QUEUED_TIMEOUT_FACTOR ** Math.max(this.#queueingServers.size - 1, 0);
+    const queuedTimeoutMs = Math.min(factor * this.queuedTimeoutMs, QUEUED_PROGRESS_TIMEOUT_MS);
+    const timeoutMs = this.#wasQueued ? queuedTimeoutMs : this.progressTimeoutMs;
     return Math.max(0, this.#progressMs + timeoutMs - performance.now());
   }
 

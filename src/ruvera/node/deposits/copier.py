@@ -34,7 +34,8 @@ SCAN_INTERVAL_S = 5 * PEER_TIMEOUT_S
 RESTORE_SCAN_INTERVAL_S = PEER_TIMEOUT_S / 2
 # A scan reads the disk for at most this many deposits.
 MAX_SCANNED_COUNT = 2000
-# While the servers are busy, since a copy costs four packets and an fsync on every server.
+# The limits after the start, since each copy costs every server packets and an fsync.
+MAX_ROUTINE_SCANNED_COUNT = 250
 MAX_BUSY_SCANNED_COUNT = 50
 # The wait after every server was asked for a deposit.
 SEARCH_INTERVAL_S = 2 * SCAN_INTERVAL_S
@@ -126,9 +127,10 @@ class DepositCopier:
         self._first_seen_s = times_s = {digest: known.get(digest, new_s) for digest in waiting}
         self._searches = {key: item for key, item in self._searches.items() if key in waiting}
         due_digests = (key for key, time_s in times_s.items() if now_s - time_s >= COPY_DELAY_S)
-        is_busy = self.is_restored and context.loads.is_busy
-        max_count = MAX_BUSY_SCANNED_COUNT if is_busy else MAX_SCANNED_COUNT
-        for digest in list(islice(due_digests, max_count)):
+        max_count = MAX_BUSY_SCANNED_COUNT if context.loads.is_busy else MAX_ROUTINE_SCANNED_COUNT
+        for digest in list(
+            islice(due_digests, max_count if self.is_restored else MAX_SCANNED_COUNT)
+        ):
             times_s[digest] = inf  # No later scan visits it.
             if not self._table.has_deposit(digest):
                 self._searches.setdefault(digest, _Search(waiting[digest]))

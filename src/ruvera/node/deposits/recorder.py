@@ -79,6 +79,11 @@ class DepositRecorder:
         )
         return batch is not None and now_s - batch.started_s >= PEER_TIMEOUT_S
 
+    @property
+    def is_saturated(self) -> bool:
+        """Whether the deposits in progress fill MAX_OPEN_BATCH_COUNT batches, and the next one."""
+        return len(self._voters) >= (MAX_OPEN_BATCH_COUNT + 1) * self._max_batch_size
+
     def subscribe(self, listener: Callable[[list[int]], None]) -> None:
         """Call `listener` with the voters of each batch that has a verdict or has timed out."""
         self._listeners.append(listener)

@@ -112,7 +112,7 @@ class Cast(Arrival):
     def enqueue(self) -> list[Action]:
         """Wait for capacity. The device may deposit meanwhile."""
         self._set_state(CastState.QUEUED)
-        self.deposit.activate()
+        self.deposit.activate(is_queued=True)
         return self.advance()
 
     def wait_for_set(self) -> list[Action]:

@@ -65,7 +65,7 @@ class CastDeposit:
             and (not self.may_take_seat() or self._environment.clock.has_grace_expired())
         )
 
-    def activate(self) -> None:
+    def activate(self, is_queued: bool = False) -> None:
         """Prove the voter's deposit, or request one when it is due. Later calls do nothing."""
         if self.state is not DepositState.INACTIVE:
             return
@@ -77,8 +77,9 @@ class CastDeposit:
             self._send_request()
             return
         clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
-        if self._context.loads.has_stalls:
-            # This gateway and the next may both stall until the member has left.
+        # This gateway and the next may both stall until the member has left. For a queued cast, a
+        # later request would cost packets of its own, and make the heartbeats frequent again.
+        if self._context.loads.has_stalls or (is_queued and self._context.loads.is_busy):
             due_s = self._arrival.started_s
         if clock.period is frames.Period.GRACE:
             spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S

@@ -24,7 +24,7 @@ from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.join_verifier import verify_join
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.timing import ROUND_TIMEOUT_S
+from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 
@@ -38,6 +38,8 @@ MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
 # Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
 CONNECTIONS_PER_ADMISSION = 1.5
 MIN_CONNECTION_RATE = 5.0
+# A shorter wait is a burst.
+MIN_BACKLOG_WAIT_S = 2 * PEER_TIMEOUT_S
 
 
 class CastScheduler:
@@ -120,6 +122,8 @@ class CastScheduler:
     def serve_queue(self) -> None:
         """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
         if self._queue and self._availability.is_available():
+            if self._queue.get_wait_s(self._runtime.get_monotonic_s()) >= MIN_BACKLOG_WAIT_S:
+                self._context.loads.record_backlog()
             self._balancer.query_peer()
             self.schedule_admissions()
 

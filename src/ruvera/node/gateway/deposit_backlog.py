@@ -14,6 +14,7 @@ from math import inf
 
 from ruvera.election.limits import compute_max_deposit_rate
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
@@ -45,12 +46,14 @@ class DepositBacklog:
         context: NodeContext,
         clock: ElectionClock,
         traffic: TrafficMeter,
+        recorder: DepositRecorder,
         is_congested: Callable[[], bool],
         on_due: Callable[[int, frames.Deposit], None],
     ) -> None:
         self._context = context
         self._clock = clock
         self._traffic = traffic
+        self._recorder = recorder
         self._is_congested = is_congested
         self._on_due = on_due
         self._deposits: dict[int, frames.Deposit] = {}
@@ -97,7 +100,9 @@ class DepositBacklog:
         if clock.period is not frames.Period.OPEN and (
             clock.get_remaining_grace_s() <= FINAL_PERIOD_S
         ):
-            return oldest_voter
+            if len(self._deposits) > MAX_RELEASES_PER_ITERATION or self._recorder.is_saturated:
+                self._context.loads.record_backlog()
+            return None if self._recorder.is_saturated else oldest_voter
         if oldest_voter is None or self._is_congested():
             return None
         voter_index, departure_s = next(iter(self._departure_times_s.items()), (None, inf))

@@ -90,6 +90,8 @@ class LoadControl:
     def select_referral(self) -> int | None:
         """Return a less loaded gateway for a page that has just opened, or None to keep it."""
         loads = self._context.loads
+        if loads.has_reports and self.is_shedding_voters():
+            return self._placement.select_spare_server()
         if loads.own_load < BUSY_LOAD:
             return None
         server = self._placement.select_spare_server()

@@ -79,6 +79,10 @@ class ElectionClock:
         remaining_s = grace_s - self._ticker.get_used_grace_s()
         return max(min(remaining_s, limit_s - self._time.get_passed_time_s()), 0.0)
 
+    def is_waiting_for_backlog(self) -> bool:
+        """Return whether the servers' queues pause the grace."""
+        return self._ticker.is_waiting_for_backlog()
+
     def has_grace_expired(self) -> bool:
         """Return whether no voter may be admitted or seated. An extension can reverse that."""
         return self._has_signed_close or self.get_remaining_grace_s() == 0

@@ -26,7 +26,7 @@ class LeaderMonitor:
     def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
         self._context = context
         self._clock = clock
-        self._interval_index = 0
+        self._interval_index = self._backlog_interval_index = 0
         self._due_step: tuple[int | None, ...] | None = None
         # For each open cluster, the index of the interval at whose start it was first seen.
         self._open_clusters: dict[bytes, int] = {}
@@ -63,6 +63,8 @@ class LeaderMonitor:
     def _handle_tick(self) -> None:
         replica = self._context.replica
         interval_index = int(self._clock.get_time_s() // INTERVAL_S)
+        if self._clock.is_waiting_for_backlog():
+            self._backlog_interval_index = interval_index
         if interval_index != self._interval_index:
             self._interval_index = interval_index
             for reason in (
@@ -92,6 +94,9 @@ class LeaderMonitor:
         """Detect a leader that pauses the grace too briefly for LiveListMonitor."""
         leader = self._context.replica.leader_index
         previous_pauses, self._pauses = self._pauses, self._list_pauses()
+        # A backlog is no outage. Its pause is recorded in the next interval at the latest.
+        if 0 < self._backlog_interval_index >= self._interval_index - 2:
+            return None
         # This process cannot know under which leader an outage before its start occurred.
         uptime_s = self._context.runtime.get_monotonic_s() - self._start_monotonic_s
         started_at_s = self._clock.get_time_s() - uptime_s

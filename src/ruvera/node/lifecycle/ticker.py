@@ -22,6 +22,8 @@ from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 MAX_TICK_DELAY_S = 15.0
 # Ticks continue for this long after the grace, so that they show the outages that delay the close.
 MAX_OVERTIME_MS = 600_000
+# This much of the grace does not run while the servers have a backlog.
+RESERVED_GRACE_S = 2 * timing.DEVICE_TIMEOUT_S
 
 
 class Ticker:
@@ -50,10 +52,22 @@ class Ticker:
     def get_used_grace_s(self) -> float:
         """Return this server's live time since the closing time, or the ledger's if higher."""
         own_s = self._used_grace_s if self._scope == self._get_scope() else 0.0
-        if own_s and self._was_live and not self._overcount_s:
+        if own_s and self._was_live and not self._overcount_s and not self.is_waiting_for_backlog():
             elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
             own_s += elapsed_s if elapsed_s < MIN_PAUSE_S else 0.0
         return max(own_s, self._context.state.grace_ticks.live_ms / 1000)
+
+    def is_waiting_for_backlog(self) -> bool:
+        """Return whether the grace is paused, since its end would refuse casts that are queued.
+
+        That lasts at most until every cast of the unpaused grace has had its result.
+        """
+        context, grace_s = self._context, self._context.manifest.grace_s
+        if not context.loads.has_backlog:
+            return False
+        passed_s = self._time.get_time_s() - context.state.closes_at_s
+        is_in_time = 0 <= passed_s < grace_s + timing.CAST_DEADLINE_S
+        return is_in_time and 0 < grace_s - self._used_grace_s <= RESERVED_GRACE_S
 
     def has_unrecorded_downtime(self) -> bool:
         """Return whether the ledger may lack a pause that this server has seen, or sees now."""
@@ -85,7 +99,7 @@ class Ticker:
         self._detection_delay_s = 0.0
         if not is_awaiting_readings:
             self._intervals.record_live_time(is_continuous=not is_downtime)
-        self._count_grace(0.0 if is_downtime else elapsed_s)
+        self._count_grace(0.0 if is_downtime or self.is_waiting_for_backlog() else elapsed_s)
         if is_downtime and self._time.get_time_s() > state.closes_at_s:
             self._returned_at_s = self._used_grace_s
 

@@ -1,0 +1,75 @@
+"""The end of a short grace waits for the casts that the servers have queued."""
+
+import pytest
+
+from ruvera.node.lifecycle.ticker import RESERVED_GRACE_S
+from ruvera.node.server_loads import LoadReport
+from ruvera.node.timing import CAST_DEADLINE_S
+from ruvera.protocol import frames
+from ruvera.runtime import call_periodically
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, limit_capacity
+from tests.simulation.harness.loads import set_loads
+from tests.simulation.harness.observers import record_frames
+
+GRACE_S = 15
+
+
+@pytest.fixture
+def grace_s():
+    return GRACE_S
+
+
+def report_backlog(election, servers):
+    """Make `servers` report a backlog forever."""
+    set_loads(election, dict.fromkeys(set(range(5)) - set(servers), 0.0))
+    for server in servers:
+        runtime = election.world.hosts[server].program.context.runtime
+        report = LoadReport(0, 0, has_backlog=True)
+        call_periodically(
+            runtime, 1, lambda sender=runtime, x=report: sender.broadcast(range(5), x)
+        )
+
+
+def get_remaining_grace_s(election):
+    return election.world.hosts[4].program.clock.get_remaining_grace_s()
+
+
+def test_queue_that_outlasts_the_grace_is_served_under_one_leader(election, monkeypatch):
+    set_loads(election, dict.fromkeys(range(5), 1.0))
+    limit_capacity(election, monkeypatch, voters_per_s=2)
+    election.schedule_close(delay_s=10)
+    hellos, leader = record_frames(election, frames.Hello), election.find_leader()
+    devices = election.add_devices(200, spread_s=8)
+    election.world.run_for(70)
+    assert sum(node.gateway.queued_count for node in election.world.list_programs()) > 30
+    assert get_remaining_grace_s(election) > GRACE_S - 1
+    wait_for_receipts(election, devices, timeout_s=200)
+    assert election.find_leader() == leader
+    assert len(hellos) < 3.5 * len(devices)
+    finish_election(election)
+
+
+def test_f_servers_cannot_pause_the_grace(election):
+    report_backlog(election, [0])
+    election.schedule_close(delay_s=3)
+    election.world.run_for(3 + GRACE_S + 1)
+    assert get_remaining_grace_s(election) == 0
+    finish_election(election)
+
+
+@pytest.mark.parametrize("grace_s", [40])
+def test_backlog_pauses_only_the_end_of_the_grace_and_for_five_minutes(election, grace_s):
+    report_backlog(election, [0, 1])
+    election.schedule_close(delay_s=3)
+    election.world.run_for(grace_s + CAST_DEADLINE_S)
+    assert get_remaining_grace_s(election) == pytest.approx(RESERVED_GRACE_S, abs=1)
+    election.world.run_for(RESERVED_GRACE_S + 5)
+    assert get_remaining_grace_s(election) == 0
+
+
+def test_busy_gateway_requests_the_deposit_as_it_queues_a_cast(election, monkeypatch):
+    set_loads(election, {0: 1.0})
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    device = RawDevice(election, 0, election.create_hello(100))
+    assert [type(frame) for frame in device.received] == [frames.DepositRequest, frames.Waiting]
