@@ -7,6 +7,7 @@ from ruvera.node.server_loads import LoadReport
 from ruvera.node.timing import CAST_DEADLINE_S
 from ruvera.protocol import frames
 from ruvera.runtime import call_periodically
+from tests.simulation.harness.election import RESERVE_SIZE
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, limit_capacity
 from tests.simulation.harness.loads import set_loads
@@ -47,7 +48,12 @@ def test_queue_that_outlasts_the_grace_is_served_under_one_leader(election, monk
     wait_for_receipts(election, devices, timeout_s=200)
     assert election.find_leader() == leader
     assert len(hellos) < 3.5 * len(devices)
-    finish_election(election)
+    last_receipt_s = election.world.hosts[0].get_wall_time_s()
+    election.world.run_until(lambda: election.get_state().counts, 150)
+    state = election.get_state()
+    assert sum(state.counts) == len(devices) + RESERVE_SIZE
+    assert last_receipt_s < state.grace_ended_at_s < last_receipt_s + 2 * GRACE_S
+    assert len(state.grace_ticks.list_pauses(state.closes_at_s)) == 1
 
 
 def test_f_servers_cannot_pause_the_grace(election):
