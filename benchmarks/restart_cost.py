@@ -74,7 +74,16 @@ def append_segment(ledger: LedgerBuilder, cluster_ids: list[bytes]) -> Put:
     return build_fragment_write(encoding.root, encoding.fragments[SERVER_INDEX])
 
 
-async def write_data_directory(ledger: LedgerBuilder, directory: Path, cluster_count: int) -> None:
+def commit_new_entries(ledger: LedgerBuilder, log: Log) -> None:
+    """Store the entries of `ledger` that `log` lacks."""
+    log.append_records([LogRecord(1, *pair) for pair in ledger.log[log.size :]])
+    log.commit(ledger.create_checkpoint())
+    log.save_checkpoint()
+
+
+async def write_data_directory(
+    ledger: LedgerBuilder, directory: Path, cluster_count: int, is_finished: bool
+) -> None:
     """Store `cluster_count` clusters as server SERVER_INDEX would, with the oldest cursors."""
     manifest, holders = ledger.manifest, HolderDirectory(ledger.manifest)
     initialize_data_directory(directory, manifest)
@@ -88,10 +97,12 @@ async def write_data_directory(ledger: LedgerBuilder, directory: Path, cluster_c
                 if SERVER_INDEX in holders.list_holders(entry):
                     item = create_filler_evidence(entry.subtotal.cluster_id)
                     writes += build_evidence_writes(item.cluster_id, item.draft, item.completion)
-            log.append_records([LogRecord(1, *pair) for pair in ledger.log[log.size :]])
-            log.commit(ledger.create_checkpoint())
-            log.save_checkpoint()
+            commit_new_entries(ledger, log)
             await wait_for_callback(partial(storage.write, writes))
+        if is_finished:
+            ledger.close_election()
+            ledger.decrypt_total()
+            commit_new_entries(ledger, log)
         state = ledger.state
         counts = {
             SUBTOTAL_CURSOR_KEY: len(state.subtotal_indexes),
@@ -102,7 +113,9 @@ async def write_data_directory(ledger: LedgerBuilder, directory: Path, cluster_c
         await wait_for_callback(store.call_when_durable)
 
 
-def build_directories(directory: Path, ports: list[int], roll_size: int, ballot_count: int) -> None:
+def build_directories(
+    directory: Path, ports: list[int], roll_size: int, ballot_count: int, is_finished: bool = False
+) -> None:
     """Write the election, key and data directories."""
     port_pairs = list(zip(ports[::2], ports[1::2], strict=True))
     election, rng = create_test_election(len(port_pairs), 1, ports=port_pairs), Random(0)
@@ -111,8 +124,8 @@ def build_directories(directory: Path, ports: list[int], roll_size: int, ballot_
     election = TestElection(manifest, roll, election.identities, ())
     election.write(directory / "election")
     save_identity(election.identities[SERVER_INDEX], directory / "keys")
-    cluster_count = ballot_count // CLUSTER_SIZE
-    uvloop.run(write_data_directory(open_ledger(election), directory / "data", cluster_count))
+    ledger, cluster_count = open_ledger(election), ballot_count // CLUSTER_SIZE
+    uvloop.run(write_data_directory(ledger, directory / "data", cluster_count, is_finished))
 
 
 def evict_cached_pages(directory: Path) -> None:
