@@ -89,7 +89,7 @@ async def write_data_directory(
     initialize_data_directory(directory, manifest)
     machine = ElectionMachine(manifest, ledger.election.identities[SERVER_INDEX].signing_key.seed)
     with open_storage(directory, manifest) as storage:
-        log = Log(manifest, store := LedgerStore(storage), machine)
+        log = Log(manifest, LedgerStore(storage), machine)
         subtotals = append_clusters(ledger, cluster_count)
         for block in split_into_batches(subtotals, compute_block_size(manifest)):
             writes = [append_segment(ledger, [entry.subtotal.cluster_id for entry in block])]
@@ -110,7 +110,7 @@ async def write_data_directory(
         }
         for key, count in counts.items():
             ScanCursor(storage, key).record_count(state, count - WRITE_INTERVALS[key])
-        await wait_for_callback(store.call_when_durable)
+        await wait_for_callback(partial(storage.write, []))
 
 
 def build_directories(

@@ -65,7 +65,8 @@ class MeasuredTrustee(Trustee):
             if len(stalls_s) % 10 == 0:
                 peak_bytes = max(peak_bytes, read_anonymous_bytes("self"))
             if status.ledger_size < fleet.checkpoints[-1].size:
-                delays_s.append(monotonic() - fleet.get_commit_time_s(status.ledger_size))
+                if delays_s or self.mirror.is_current:
+                    delays_s.append(monotonic() - fleet.get_commit_time_s(status.ledger_size))
             elif not ledger_duration_s:
                 ledger_duration_s = monotonic() - start_s
         cpu_s, duration_s = process_time() - start_cpu_s, monotonic() - start_s
@@ -74,7 +75,7 @@ class MeasuredTrustee(Trustee):
             f"{1e3 * cpu_s / status.subtotal_count:.2f} ms of CPU a cluster; longest stall "
             f"{max(stalls_s):.2f} s; memory grew by {(peak_bytes - first_bytes) // 10**6} MB"
         )
-        if not fleet.start_s:
+        if len(delays_s) < 100:
             return text
         return (
             f"{text}; ledger delay p99 {quantiles(delays_s, n=100)[98]:.2f} s; "
@@ -105,9 +106,12 @@ def run_trustee(election: TestElection, directory: Path) -> None:
 @click.option("--servers", "server_count", default=200, show_default=True)
 @click.option("--rate", "clusters_per_s", default=350.0, show_default=True, help="Clusters/s.")
 @click.option("--ballots", "ballot_count", default=168_000, show_default=True)
-@click.option("--modes", default="surge,catch-up", show_default=True, help="One run for each.")
+@click.option("--modes", default="surge,late,catch-up", show_default=True, help="One run for each.")
 def run_benchmark(server_count: int, clusters_per_s: float, ballot_count: int, modes: str) -> None:
-    """Build the ledger, and copy it once for each of `modes`."""
+    """Build the ledger, and copy it once for each of `modes`.
+
+    The trustee starts before the surge, after a quarter of it (late), or after its end (catch-up).
+    """
     processes, cluster_count = get_context("fork"), ballot_count // CLUSTER_SIZE
     with TemporaryDirectory(prefix="ruvera-") as name, ExitStack() as stack:
         sockets = [stack.enter_context(reserve_port(HOST)) for _ in range(2 * server_count)]
@@ -121,7 +125,8 @@ def run_benchmark(server_count: int, clusters_per_s: float, ballot_count: int, m
         arguments = (sockets[:server_count], Path(name), fleet_pipe)
         processes.Process(target=fleet.serve_forever, args=arguments, daemon=True).start()
         for run_index, mode in enumerate(modes.split(",")):
-            fleet.start_s = monotonic() + WARM_UP_S if mode == "surge" else 0.0
+            offsets_s = {"surge": WARM_UP_S, "late": -cluster_count / clusters_per_s / 4}
+            fleet.start_s = 0.0 if mode == "catch-up" else monotonic() + offsets_s[mode]
             pipe.send(fleet.start_s)
             first_cpu_s, first_counts = pipe.recv()
             click.echo(f"{mode}: ", nl=False)
