@@ -9,7 +9,7 @@ Run from the repository root: python -m benchmarks.trustee_surge
 import asyncio
 import gc
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from multiprocessing import get_context
 from pathlib import Path
 from random import SystemRandom
@@ -25,6 +25,7 @@ from benchmarks.peak_memory import read_anonymous_bytes
 from benchmarks.scripted_fleet import ScriptedFleet
 from ruvera.server.storage import open_storage
 from ruvera.simulator.processes import reserve_port
+from ruvera.trustee.admissibility_workers import open_prevalidator
 from ruvera.trustee.http_network import open_http_network
 from ruvera.trustee.process import run_service
 from ruvera.trustee.trustee import Trustee
@@ -72,8 +73,9 @@ class MeasuredTrustee(Trustee):
         cpu_s, duration_s = process_time() - start_cpu_s, monotonic() - start_s
         text = (
             f"ledger after {ledger_duration_s:.1f} s, evidence after {duration_s:.1f} s; "
-            f"{1e3 * cpu_s / status.subtotal_count:.2f} ms of CPU a cluster; longest stall "
-            f"{max(stalls_s):.2f} s; memory grew by {(peak_bytes - first_bytes) // 10**6} MB"
+            f"{1e3 * cpu_s / status.subtotal_count:.2f} ms of CPU a cluster in the main "
+            f"process; longest stall {max(stalls_s):.2f} s; "
+            f"memory grew by {(peak_bytes - first_bytes) // 10**6} MB"
         )
         if len(delays_s) < 100:
             return text
@@ -87,19 +89,22 @@ def run_trustee(election: TestElection, directory: Path) -> None:
     """Run a trustee with the empty data directory `directory` until it holds everything."""
     gc.freeze()  # The objects of the fleet are no part of a trustee.
     manifest, identity = election.manifest, election.trustee_identities[0]
-    try:
+    with suppress(MeasurementEndedError), open_prevalidator(manifest) as prevalidate:
         run_service(
             open_storage(directory, manifest),
             open_http_network(manifest),
             lambda *arguments: MeasuredTrustee(
-                manifest, election.roll, identity, *arguments, SystemRandom()
+                manifest,
+                election.roll,
+                identity,
+                *arguments,
+                SystemRandom(),
+                prevalidate=prevalidate,
             ),
             directory,
             lambda _: "",
             lambda _: None,
         )
-    except MeasurementEndedError:
-        return
 
 
 @click.command()

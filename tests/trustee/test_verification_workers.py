@@ -5,10 +5,15 @@ import signal
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
+from ruvera.election.entries import encode_entry
 from ruvera.errors import VerificationError
-from ruvera.trustee import verification_workers
-from ruvera.trustee.verification_workers import WORKER_NICENESS, VerificationWorkers
+from ruvera.trustee import admissibility_workers, verification_workers
+from ruvera.trustee.admissibility_workers import MIN_TASK_ENTRY_COUNT, open_prevalidator
+from ruvera.trustee.verification_workers import EVIDENCE_NICENESS, VerificationWorkers
+from tests.support.elections import create_test_election
+from tests.support.ledgers import open_ledger
 
 
 def get_niceness_after_one_kill(marker_path):
@@ -24,9 +29,9 @@ def reject_batch(batch):
 
 async def test_batch_of_a_killed_worker_runs_again_at_a_lower_priority(tmp_path, monkeypatch):
     monkeypatch.setattr(verification_workers, "RESTART_DELAY_S", 0)
-    with closing(VerificationWorkers(get_niceness_after_one_kill, 1)) as workers:
+    with closing(VerificationWorkers(get_niceness_after_one_kill, 1, EVIDENCE_NICENESS)) as workers:
         niceness = await workers.run_batch(tmp_path / "marker")
-    assert niceness == min(os.nice(0) + WORKER_NICENESS, 19)
+    assert niceness == min(os.nice(0) + EVIDENCE_NICENESS, 19)
 
 
 async def test_error_of_a_batch_reaches_the_caller():
@@ -35,3 +40,16 @@ async def test_error_of_a_batch_reaches_the_caller():
         pytest.raises(VerificationError, match="7 is invalid"),
     ):
         await workers.run_batch(7)
+
+
+@pytest.mark.parametrize("forged_index", [None, 0, 1, -1])
+async def test_prevalidation_checks_every_payload(monkeypatch, forged_index):
+    monkeypatch.setattr(admissibility_workers, "get_core_count", lambda: 3)
+    ledger = open_ledger(create_test_election(5, 20))
+    entry = ledger.count_ballots(range(10))
+    payloads = [encode_entry(entry)] * (2 * MIN_TASK_ENTRY_COUNT + 1)
+    if forged_index is not None:
+        payloads[forged_index] = encode_entry(replace(entry, completion_digest=bytes(32)))
+    with open_prevalidator(ledger.manifest) as prevalidate:
+        assert await prevalidate(payloads) == (forged_index is None)
+        assert not await prevalidate(payloads[: MIN_TASK_ENTRY_COUNT - 1])

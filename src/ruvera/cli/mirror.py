@@ -10,6 +10,7 @@ from ruvera.cli.path_types import DIRECTORY
 from ruvera.election.manifest import Manifest
 from ruvera.server.storage import open_storage
 from ruvera.text.count_format import format_count
+from ruvera.trustee.admissibility_workers import open_prevalidator
 from ruvera.trustee.http_network import open_http_network
 from ruvera.trustee.mirror import Mirror, MirrorStatus
 from ruvera.trustee.process import run_service
@@ -29,14 +30,17 @@ def run_mirror(manifest: Manifest, data_directory: Path) -> None:
 
     Run it away from the servers, until the record is exported. It needs no key and no open port.
     """
-    run_service(
-        open_storage(data_directory, manifest),
-        open_http_network(manifest),
-        lambda storage, network: Mirror(manifest, storage, network, SystemRandom()),
-        data_directory,
-        lambda status: _describe_status(status, manifest),
-        print_line,
-    )
+    with open_prevalidator(manifest) as prevalidate:
+        run_service(
+            open_storage(data_directory, manifest),
+            open_http_network(manifest),
+            lambda storage, network: Mirror(
+                manifest, storage, network, SystemRandom(), prevalidate=prevalidate
+            ),
+            data_directory,
+            lambda status: _describe_status(status, manifest),
+            print_line,
+        )
 
 
 def _describe_status(status: MirrorStatus, manifest: Manifest) -> str:

@@ -1,7 +1,7 @@
 """A mirror's durable copy of the ledger, in the layout of a server's data directory."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from random import Random
 
@@ -22,6 +22,8 @@ from ruvera.runtime import Put, Storage, Table
 from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
 
 CommittedEntry = tuple[int, Entry, Verdict]
+# Returns True only if it has found all payloads admissible. Otherwise the rules check each one.
+Prevalidator = Callable[[Sequence[bytes]], Awaitable[bool]]
 
 _METADATA_KEY = b"mirror/metadata"
 _DROPPED_PREFIX = b"mirror/dropped/"
@@ -57,10 +59,22 @@ async def wait_for_callback(start: Callable[[Callable[[], None]], None]) -> None
     await event.wait()
 
 
+async def skip_prevalidation(_payloads: Sequence[bytes]) -> bool:
+    """The Prevalidator that leaves all checks to the rules."""
+    return False
+
+
 class LedgerCopy:
     """One branch of the ledger. After `drop_entries`, only a new instance may be used."""
 
-    def __init__(self, manifest: Manifest, storage: Storage, rng: Random) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        storage: Storage,
+        rng: Random,
+        prevalidate: Prevalidator = skip_prevalidation,
+    ) -> None:
+        self._prevalidate = prevalidate
         self._storage = storage
         self._store = LedgerStore(storage)
         if (data := storage.get(Table.METADATA, _METADATA_KEY)) is not None:
@@ -105,7 +119,9 @@ class LedgerCopy:
         """
         log, first_index = self.log, self.log.size
         records = ledger_slice.records[first_index - ledger_slice.first_index :]
-        log.append_records([LogRecord(0, record.payload, NO_VERDICT) for record in records])
+        payloads = [record.payload for record in records]
+        is_prevalidated = await self._prevalidate(payloads)
+        log.append_records([LogRecord(0, item, NO_VERDICT) for item in payloads], is_prevalidated)
         judged_records = log.read_records(first_index, log.size)
         for index, (own, other) in enumerate(
             zip(judged_records, records, strict=True), first_index

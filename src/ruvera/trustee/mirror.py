@@ -15,7 +15,7 @@ from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Storage
 from ruvera.trustee.evidence_copy import EvidenceCopy
-from ruvera.trustee.ledger_copy import CommittedEntry, LedgerCopy
+from ruvera.trustee.ledger_copy import CommittedEntry, LedgerCopy, Prevalidator, skip_prevalidation
 from ruvera.trustee.ledger_follower import LedgerFollower
 from ruvera.trustee.network import MirrorNetwork
 from ruvera.trustee.server_repair import OfferSigner, ServerRepair
@@ -60,6 +60,7 @@ class Mirror:
         rng: Random,
         listeners: Sequence[MirrorListener] = (),
         sign_offer: OfferSigner | None = None,
+        prevalidate: Prevalidator = skip_prevalidation,
     ) -> None:
         self.is_loaded = False
         self._manifest = manifest
@@ -68,6 +69,7 @@ class Mirror:
         self._rng = rng
         self._listeners = listeners
         self._sign_offer = sign_offer
+        self._prevalidate = prevalidate
 
     @property
     def is_current(self) -> bool:
@@ -121,7 +123,7 @@ class Mirror:
     async def _load_branch(self) -> None:
         manifest, storage, network, rng = self._manifest, self._storage, self._network, self._rng
         self.is_loaded = False
-        self.ledger = ledger = LedgerCopy(manifest, storage, rng)
+        self.ledger = ledger = LedgerCopy(manifest, storage, rng, self._prevalidate)
         await ledger.load_log()
         self._follower = LedgerFollower(manifest, ledger, network, rng, self._handle_commit)
         self._repair = ServerRepair(manifest, ledger, storage, network, self._sign_offer)

@@ -10,7 +10,6 @@ from contextlib import (
     AbstractContextManager,
     AsyncExitStack,
     ExitStack,
-    closing,
     suppress,
 )
 from pathlib import Path
@@ -26,6 +25,7 @@ from ruvera.election.parallel import get_core_count
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
 from ruvera.runtime import Storage
+from ruvera.trustee.admissibility_workers import open_prevalidator
 from ruvera.trustee.evidence_verifier import BatchRunner
 from ruvera.trustee.http_network import HttpNetwork, open_http_network
 from ruvera.trustee.key_holder import KeyEnvironment
@@ -34,7 +34,11 @@ from ruvera.trustee.key_status import TurnoutReport
 from ruvera.trustee.keys import find_trustee_index, load_trustee_keys
 from ruvera.trustee.status import TrusteeStatus, describe_trustee_status
 from ruvera.trustee.trustee import Trustee
-from ruvera.trustee.verification_workers import VerificationWorkers, create_batch_function
+from ruvera.trustee.verification_workers import (
+    EVIDENCE_NICENESS,
+    VerificationWorkers,
+    create_batch_function,
+)
 
 STATUS_FILE = "status.json"
 STATUS_INTERVAL_S = 1.0
@@ -121,17 +125,25 @@ def run_trustee_process(
     if manifest.has_trustee_key:
         record_file = KeyRecordFile(manifest, key_directory)
         function = create_batch_function(manifest, election_directory, key_directory)
-        workers = resources.enter_context(closing(VerificationWorkers(function, get_core_count())))
+        workers = VerificationWorkers(function, get_core_count(), EVIDENCE_NICENESS)
+        resources.callback(workers.close)
         runner = BatchRunner(workers.run_batch, 2 * get_core_count())
         key_environment = KeyEnvironment(record_file, runner, time.time)
     name = manifest.trustees[index].name
     print_line(f"Trustee {name}. Manifest fingerprint: {manifest.digest.hex()}")
-    with resources:
+    with resources, open_prevalidator(manifest) as prevalidate:
         run_service(
             storage_context,
             open_http_network(manifest, tokens, network_class),
             lambda storage, network: Trustee(
-                manifest, roll, identity, storage, network, SystemRandom(), key_environment
+                manifest,
+                roll,
+                identity,
+                storage,
+                network,
+                SystemRandom(),
+                key_environment,
+                prevalidate,
             ),
             data_directory,
             lambda status: describe_trustee_status(status, manifest),

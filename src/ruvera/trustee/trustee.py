@@ -23,7 +23,7 @@ from ruvera.trustee.deposit_copy import DepositCopy, erase_stored_shares
 from ruvera.trustee.deposit_upload import upload_deposits_forever
 from ruvera.trustee.key_holder import KeyEnvironment, KeyHolder
 from ruvera.trustee.keys import find_trustee_index
-from ruvera.trustee.ledger_copy import LedgerCopy
+from ruvera.trustee.ledger_copy import LedgerCopy, Prevalidator, skip_prevalidation
 from ruvera.trustee.mirror import Mirror
 from ruvera.trustee.network import TrusteeNetwork
 from ruvera.trustee.overdue_trustees import OverdueTrustees
@@ -49,9 +49,10 @@ class Trustee:
         network: TrusteeNetwork,
         rng: Random,
         key_environment: KeyEnvironment | None = None,
+        prevalidate: Prevalidator = skip_prevalidation,
     ) -> None:
         index = find_trustee_index(manifest, identity)
-        self.mirror = Mirror(manifest, storage, network, rng, [self], self._sign_offer)
+        self.mirror = Mirror(manifest, storage, network, rng, [self], self._sign_offer, prevalidate)
         self._context = TrusteeContext(manifest, roll, identity, index, storage, network, rng)
         self._key_holder = (
             KeyHolder(self._context, self.mirror, key_environment) if key_environment else None

@@ -1,4 +1,4 @@
-"""The worker processes in which a trustee verifies evidence."""
+"""The worker processes in which a mirror or a trustee verifies."""
 
 import asyncio
 import logging
@@ -7,6 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import BrokenExecutor
 from functools import lru_cache, partial
 from pathlib import Path
+from typing import Generic, TypeVar
 
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.parallel import create_executor, shut_down_executor, submit_task
@@ -16,22 +17,25 @@ from ruvera.ledger.evidence_check import EvidenceBatch, verify_batch
 
 logger = logging.getLogger(__name__)
 
+BatchT = TypeVar("BatchT")
+ResultT = TypeVar("ResultT")
+
 # On a shared core, the main process then gets three quarters for the ledger and the deposits.
-WORKER_NICENESS = 5
+EVIDENCE_NICENESS = 5
 RESTART_DELAY_S = 5.0
 
 
-class VerificationWorkers:
+class VerificationWorkers(Generic[BatchT, ResultT]):
     """Starts up to `process_count` processes on demand. A killed one costs only time."""
 
-    def __init__(self, function: Callable[[EvidenceBatch], int], process_count: int) -> None:
+    def __init__(
+        self, function: Callable[[BatchT], ResultT], process_count: int, niceness: int = 0
+    ) -> None:
         self._function = function
-        self._create_executor = partial(
-            create_executor, process_count, partial(os.nice, WORKER_NICENESS)
-        )
+        self._create_executor = partial(create_executor, process_count, partial(os.nice, niceness))
         self._executor = self._create_executor()
 
-    async def run_batch(self, batch: EvidenceBatch) -> int:
+    async def run_batch(self, batch: BatchT) -> ResultT:
         """Return `function(batch)`, or raise its exception."""
         while True:
             executor = self._executor
