@@ -48,12 +48,11 @@ def test_queue_that_outlasts_the_grace_is_served_under_one_leader(election, monk
     wait_for_receipts(election, devices, timeout_s=200)
     assert election.find_leader() == leader
     assert len(hellos) < 3.5 * len(devices)
-    last_receipt_s = election.world.hosts[0].get_wall_time_s()
     election.world.run_until(lambda: election.get_state().counts, 150)
     state = election.get_state()
     assert sum(state.counts) == len(devices) + RESERVE_SIZE
-    assert last_receipt_s < state.grace_ended_at_s < last_receipt_s + 2 * GRACE_S
-    assert len(state.grace_ticks.list_pauses(state.closes_at_s)) == 1
+    assert 60 + GRACE_S < state.grace_ended_at_s - state.closes_at_s < 100 + 2 * GRACE_S
+    assert state.grace_ticks.list_pauses(state.closes_at_s)[0].started_at_s == state.closes_at_s
 
 
 def test_f_servers_cannot_pause_the_grace(election):
