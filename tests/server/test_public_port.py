@@ -578,6 +578,20 @@ async def test_first_and_last_frames_take_no_extra_packet(deployment, sessions, 
     writer.transport.abort()
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
+async def test_frames_of_one_loop_iteration_share_a_packet(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(RecordingSession, "handle_frame", lambda self, _: self.connection.send(b""))
+    reader, writer = await deployment.open_stream()
+    writer.write(UPGRADE_REQUEST + encode_frame(2, b"open"))
+    await reader.readuntil(b"\r\n\r\n\x82\x00")
+    previous_count = count_received_packets(writer)
+    sessions[0].connection.send(b"first")
+    sessions[0].connection.send(b"second")
+    assert await reader.readuntil(b"second") == b"\x82\x05first\x82\x06second"
+    assert count_received_packets(writer) == previous_count + 1
+    writer.transport.abort()
+
+
 async def test_upgrade_sets_no_socket_option(deployment, sessions, monkeypatch):
     reader, writer = await deployment.open_stream()
     monkeypatch.setattr(socket.socket, "setsockopt", set_option := Mock())

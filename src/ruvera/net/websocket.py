@@ -32,6 +32,8 @@ class _NullSocket:
     getsockopt = setsockopt = fileno
 
 
+# More data would need several packets anyway, and must count in `get_write_buffer_size`.
+MAX_COALESCED_BYTES = 2**16
 _NULL_LOGGER = _NullLogger()
 # Without an "ssl_object", picows would write to the descriptor itself.
 _EXTRA_INFO = {"socket": _NullSocket(), "ssl_object": True}
@@ -55,7 +57,7 @@ class CoalescingTransport:
     def write(self, data: bytes) -> None:
         """Send the buffered data and `data`, or buffer both."""
         self._buffer += data
-        if not self.is_buffering:
+        if not self.is_buffering or len(self._buffer) > MAX_COALESCED_BYTES:
             self.flush()
 
     def writelines(self, parts: Iterable[bytes]) -> None:

@@ -176,16 +176,24 @@ class DeviceConnection(WSListener):
         return self._session.is_seated
 
     def send(self, frame: bytes) -> None:
-        """Send `frame`, or drop a device that has stopped reading."""
-        transport = self._websocket.underlying_transport
+        """Send `frame`, or drop a device that has stopped reading.
+
+        The frames of one iteration of the event loop share a packet.
+        """
+        transport = cast(CoalescingTransport, self._websocket.underlying_transport)
         if transport.get_write_buffer_size() > MAX_SEND_BUFFER_BYTES:
             transport.abort()
         elif not transport.is_closing():
+            if not transport.is_buffering:
+                transport.is_buffering = True
+                asyncio.get_running_loop().call_soon(self.flush)
             self._websocket.send(WSMsgType.BINARY, frame)
 
     def flush(self) -> None:
-        """Send the upgrade's response, unless a frame has taken it along."""
-        cast(CoalescingTransport, self._websocket.underlying_transport).flush()
+        """Send the buffered frames and the upgrade's response."""
+        transport = cast(CoalescingTransport, self._websocket.underlying_transport)
+        transport.is_buffering = False
+        transport.flush()
 
     def close(self) -> None:
         """Ignore later messages, and start the closing handshake after CLOSE_DELAY_S."""
