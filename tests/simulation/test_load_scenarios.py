@@ -7,6 +7,8 @@ import pytest
 from ruvera.client import voter
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.lobby import placement
+from ruvera.node.lobby.traffic import RATE_WINDOW_S
+from ruvera.node.server_loads import ServerLoads
 from ruvera.serialization import Record
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import (
@@ -18,9 +20,8 @@ from tests.simulation.harness.final_checks import (
 
 @pytest.fixture
 def local_clusters(monkeypatch: pytest.MonkeyPatch) -> None:
-    """Let the small regions of a test election use local clusters, at a far lower total rate."""
+    """Let a test election use local clusters, at a far lower total rate."""
     monkeypatch.setattr(placement, "ROOT_TICKET_RATE", 0)
-    monkeypatch.setattr(placement, "MIN_LOCAL_REGION_SIZE", 1)
 
 
 def record_forwarded_voters(election: SimulatedElection) -> set[int]:
@@ -83,14 +84,44 @@ def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedEle
     assert not roles.is_local
 
 
-@pytest.mark.parametrize(("server_count", "expected"), [(8, False), (12, True)])
-def test_busy_gateway_is_local_only_in_a_region_of_three_or_more_servers(
-    election: SimulatedElection, expected: bool
+@pytest.mark.parametrize(
+    ("is_surging", "is_busy", "ticket_rate", "expected"),
+    [
+        (False, False, 70, True),
+        (False, True, 69, False),
+        (True, False, 19, True),
+        (True, False, 18, False),
+        (True, True, 10, True),
+        (True, True, 9, False),
+    ],
+)
+@pytest.mark.parametrize("server_count", [8])
+def test_gateway_is_local_from_a_ticket_rate_that_falls_with_the_load(
+    election: SimulatedElection,
+    monkeypatch: pytest.MonkeyPatch,
+    is_surging: bool,
+    is_busy: bool,
+    ticket_rate: int,
+    expected: bool,
 ) -> None:
+    monkeypatch.setattr(placement.Placement, "is_surging", lambda _: is_surging)
+    monkeypatch.setattr(ServerLoads, "is_busy", is_busy)
     roles = election.world.hosts[1].program.placement
-    for _ in range(200):
+    for _ in range(round(ticket_rate * RATE_WINDOW_S / 2)):
         roles.select_lobby()
     assert roles.is_local is expected
+
+
+@pytest.mark.parametrize("server_count", [36])
+def test_surge_outlasts_a_fall_of_the_cluster_rate_only_while_the_servers_are_busy(
+    election: SimulatedElection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    roles = election.world.hosts[1].program.placement
+    steps = [(5, True, False), (30, True, True), (5, True, True), (5, False, False)]
+    for cluster_rate, is_busy, expected in [*steps, steps[0]]:
+        roles.traffic.get_regional_cluster_rate = lambda rate=cluster_rate: rate
+        monkeypatch.setattr(ServerLoads, "is_busy", is_busy)
+        assert roles.is_surging() is expected
 
 
 @pytest.mark.parametrize("server_count", [16])

@@ -47,10 +47,10 @@ LOAD_DECAY_FACTOR = 0.99
 # capacity matters more. See journal/decisions/local-clusters.md.
 LOCAL_TICKET_RATE = 70.0
 SURGE_LOCAL_TICKET_RATE = 19.0
+# Admission lowers a busy gateway's ticket rate, and relaying would lower its capacity further.
+BUSY_LOCAL_TICKET_RATE = 10.0
 SURGE_CLUSTER_RATE = 24.0
 MIN_SURGE_REGION_SIZE = 8
-# In a smaller region, local clusters save too little CPU time to justify the wait.
-MIN_LOCAL_REGION_SIZE = 3
 LOCAL_EXIT_FACTOR = 0.65
 # From this regional rate, the number of ledger entries matters more than the wait for a roster.
 LARGE_ROSTER_CLUSTER_RATE = 20.0
@@ -71,7 +71,7 @@ class Placement:
         self._own_region = self._regions[context.runtime.server_index]
         self.traffic = TrafficMeter(context)
         self._tickets = RateMeter(context.runtime, RATE_WINDOW_S / 2)
-        self._was_local = False
+        self._was_local = self._was_surging = False
         self._region_loads = dict.fromkeys(self._regions, 0.0)
         self._attester_count = compute_attester_count(context.manifest)
         self._view: object = None
@@ -87,11 +87,13 @@ class Placement:
         """Record a new ticket of this gateway, update `is_local`, and return the ticket's lobby."""
         runtime, workers = self._context.runtime, self._get_workers(self._own_region)
         self._tickets.record_event()
-        min_rate = SURGE_LOCAL_TICKET_RATE if self.is_surging() else LOCAL_TICKET_RATE
+        min_rate = LOCAL_TICKET_RATE
+        if self.is_surging():
+            is_busy = self._context.loads.is_busy
+            min_rate = BUSY_LOCAL_TICKET_RATE if is_busy else SURGE_LOCAL_TICKET_RATE
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._tickets.get_rate()
-        may_be_local = len(workers) >= MIN_LOCAL_REGION_SIZE and runtime.server_index in workers
-        self._was_local = ticket_rate >= min_rate and may_be_local
+        self._was_local = ticket_rate >= min_rate and runtime.server_index in workers
         if runtime.rng.random() < self._compute_root_share(ticket_rate):
             return self._root
         if self.is_local:
@@ -247,11 +249,15 @@ class Placement:
         return self._context.runtime.server_index not in self._get_workers(self._own_region)
 
     def is_surging(self) -> bool:
-        """Return whether this is a large region with over twice its share of the planned peak."""
-        return (
+        """Return whether this is a large region with over twice its share of the planned peak.
+
+        Overload lowers the cluster rate too, so a surge does not end while the servers are busy.
+        """
+        self._was_surging = (self._was_surging and self._context.loads.is_busy) or (
             self.traffic.get_regional_cluster_rate() >= SURGE_CLUSTER_RATE
             and len(self._get_workers(self._own_region)) >= MIN_SURGE_REGION_SIZE
         )
+        return self._was_surging
 
     def _compute_root_share(self, ticket_rate: float) -> float:
         """Return the share of this gateway's tickets, `ticket_rate` a second, that the root needs.
