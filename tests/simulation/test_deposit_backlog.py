@@ -1,5 +1,7 @@
 """A gateway requests every deposit after 2 s, but records fallbacks only with spare capacity."""
 
+from collections import defaultdict
+
 import pytest
 
 from ruvera.election.deposit_entries import DepositsRecorded
@@ -8,8 +10,9 @@ from ruvera.node.deposits.recorder import MAX_OPEN_BATCH_COUNT
 from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.lobby.placement import Placement
 from ruvera.protocol import frames
-from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
 from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit
@@ -52,6 +55,32 @@ def send_fallbacks(election, voter_indexes):
         device.send_frame(
             create_test_deposit(election.configuration, key, voter, is_exclusive=False)
         )
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize(
+    ("is_surging", "rtt_ms", "expected_frames"),
+    [
+        (True, 550, [frames.Certificate, frames.DepositRequest]),
+        (False, 550, [frames.Certificate]),
+        (True, 70, [frames.Certificate]),
+    ],
+)
+def test_request_that_is_nearly_due_in_a_surge_is_sent_with_the_certificate(
+    election, monkeypatch, is_surging, rtt_ms, expected_frames
+):
+    monkeypatch.setattr(Placement, "is_surging", lambda _: is_surging)
+    batches = defaultdict(list)
+
+    def record_frame(socket, frame):
+        if isinstance(frame, frames.Certificate | frames.DepositRequest):
+            batches[socket, election.world.now_s].append(type(frame))
+
+    election.frame_observers.append(record_frame)
+    wait_for_receipts(election, election.add_devices(20, rtt_ms=rtt_ms, reading_s=5), 15)
+    assert [item for item in batches.values() if frames.Certificate in item] == [
+        expected_frames
+    ] * 20
 
 
 def test_gateway_requests_all_deposits_after_two_seconds(election):

@@ -198,6 +198,7 @@ class Cast(Arrival):
             if message.is_roster:
                 self._admission.tickets.reset()
                 return self.advance()
+            self.deposit.handle_cluster_request()
         elif self.state is CastState.CLUSTER and (
             request := relay.build_decline_request(sender, message)
         ):

@@ -22,6 +22,8 @@ from ruvera.serialization import encode
 
 # Most casts have a receipt by then, and a deposit's proof follows within 3 s of the cast.
 REQUEST_DELAY_S = 2 * PEER_TIMEOUT_S
+# In a surge, a receipt takes at least this long after a Certificate.
+MAX_REQUEST_LEAD_S = 0.7 * PEER_TIMEOUT_S
 # A later request could miss the end of the grace.
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
 
@@ -107,6 +109,17 @@ class CastDeposit:
         """Request an exclusive deposit, unless the device may have dealt or has a request."""
         if self.state is DepositState.NONE and self._may_be_exclusive():
             self._send_request(has_lobby_request=True)
+
+    def handle_cluster_request(self) -> None:
+        """Send an inevitable request now, so that it shares the packet of the cluster's frame."""
+        context = self._context
+        if (
+            self.state is DepositState.NONE
+            and self._request_due_s - context.runtime.get_monotonic_s() < MAX_REQUEST_LEAD_S
+            and self._environment.placement.is_surging()
+            and context.is_voting_live
+        ):
+            self._send_request()
 
     def handle_deposit(self, deposit: frames.Deposit) -> None:
         """Accept the answer to a request. Any other Deposit is ignored."""
