@@ -71,6 +71,20 @@ def restart_machine(store, secret=SECRET, listener=lambda *_: None):
     return get_state_fields(machine.committed), len(calls)
 
 
+@pytest.mark.parametrize("server_index", [0, 1, 2])
+def test_servers_write_their_snapshots_at_different_sizes(ledger, monkeypatch, server_index):
+    manifest, store, sizes = ELECTION.manifest, LedgerStore(Disk()), []
+    interval = manifest.server_count
+    monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", interval)
+    monkeypatch.setattr(store, "write_snapshot", lambda size, _writer: sizes.append(size))
+    log = Log(manifest, store, ElectionMachine(manifest, SECRET), server_index)
+    for pair in ledger.log:
+        log.append_records([LogRecord(0, *pair)])
+        log.commit(sign_checkpoint(ELECTION, 0, log.size, log.get_root(log.size)))
+        log.save_checkpoint()
+    assert sizes == list(range(interval + server_index, log.size + 1, interval)) != []
+
+
 def test_snapshot_at_any_index_gives_the_state_of_a_full_replay(ledger):
     for size in range(1, len(ledger.log) + 1):
         expected = (get_state_fields(ledger.state), len(ledger.log) - size)

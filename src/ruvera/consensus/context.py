@@ -69,7 +69,7 @@ class ReplicaContext:
         self._metadata = metadata = self.store.read_metadata(manifest)
         self.provenance = self.store.read_provenance()
         self.missing_commit = self.store.read_missing_commit()
-        self.log = Log(manifest, self.store, machine)
+        self.log = Log(manifest, self.store, machine, self.server_index)
         self.disk_monitor = DiskMonitor(
             self.store, self.clock, self._write_probe, self._announce_pending_write
         )

@@ -89,7 +89,9 @@ class StateMachine(Protocol):
 class Log:
     """Holds 72 bytes of memory for each entry, and the most recent records."""
 
-    def __init__(self, manifest: Manifest, store: LedgerStore, machine: StateMachine) -> None:
+    def __init__(
+        self, manifest: Manifest, store: LedgerStore, machine: StateMachine, server_index: int = 0
+    ) -> None:
         self.checkpoint: Checkpoint | None = None
         self.committed_size = 0
         self.incarnations = Incarnations(manifest)
@@ -104,6 +106,7 @@ class Log:
         self._cache: list[LogRecord] = []
         self._unsynced_count = 0
         self._stored_checkpoint_sizes: list[int] = []
+        self._server_index = server_index
         # Decoding takes up to 0.3 s and cannot be sliced, so it precedes the server's listening.
         self._snapshot_size, snapshot = store.read_snapshot()
         self._restore_state = machine.load_snapshot(snapshot) if self._snapshot_size else None
@@ -281,7 +284,7 @@ class Log:
         if self.checkpoint is not None and self.checkpoint is not self._saved_checkpoint:
             self._saved_checkpoint = self.checkpoint
             self._store.write_latest_checkpoint(self.checkpoint)
-            if self.committed_size >= self._snapshot_size + SNAPSHOT_INTERVAL_ENTRIES:
+            if self.committed_size >= self._compute_next_snapshot_size():
                 self._snapshot_size = self.committed_size
                 writer = self._machine.create_snapshot(self.checkpoint.root)
                 self._store.write_snapshot(self._snapshot_size, writer)
@@ -358,6 +361,12 @@ class Log:
             if checkpoint is not None:
                 self._adopt_checkpoint(checkpoint)
         return True
+
+    def _compute_next_snapshot_size(self) -> int:
+        """Each server has its own offset, so that no quorum writes snapshots at the same time."""
+        interval = SNAPSHOT_INTERVAL_ENTRIES
+        offset = interval * self._server_index // self._manifest.server_count
+        return offset + interval * (max(self._snapshot_size - offset, 0) // interval + 1)
 
     def _restore_snapshot(self) -> int:
         """Return how many entries the state machine has restored from the stored snapshot."""
