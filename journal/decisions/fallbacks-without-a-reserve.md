@@ -53,7 +53,7 @@ No option counts a member whose gateway discards the deposit and who leaves with
 
 ## The reserve proof
 
-No rule of secrecy depends on the proof, so one honest signer suffices, and it need not be a ledger entry. Each server signs a constant once its committed state has ten pending exclusive deposits, and sends that to all.
+No rule of secrecy depends on the proof, so one honest signer suffices, and it need not be a ledger entry. Each server signs a constant once its committed state has ten pending exclusive deposits, and exchanges that with the next `2f + 1` servers, or after a second with all.
 Any `f + 1` signatures are the proof. It is a field of the roster and of the request for a fallback, so no frame, round trip or state of a cast is added.
 
 | Option | Why not |
@@ -71,7 +71,7 @@ Any `f + 1` signatures are the proof. It is a field of the roster and of the req
 | Its whole answer to the roster, without and with; three alternating medians of 60, on busy cores | 4.6, 4.2, 5.5 and 5.3, 5.5, 5.8 ms | 3.7, 3.6, 4.9 and 3.8, 4.1, 5.5 ms |
 | Five verifications in Node.js, three runs: WebCrypto; the fallback for older browsers | | 1.5 to 2.3 ms; 12 to 16 ms |
 
-A server verifies nothing for a cast. It sends up to `2n` statements after each start. No phone and no fleet was measured.
+A server verifies nothing for a cast. Without a retry, it sends about `4f` statements after each start. No phone and no fleet was measured.
 
 The model's `gateway_phase.py` lets malicious servers be every member's first gateway, and stalls all clusters. It counts everyone in 20,000 seeds, with 23,176 fallbacks.
 Its four mutants fail within 16 seeds: a deal or a fallback without the proof, a proof of `f` servers, and a signature at nine deposits.

@@ -226,3 +226,18 @@ def test_trustee_cannot_replace_later_deposits_by_an_unconfirmed_set(election, i
     election.list_honest_nodes()[0].context.replica.submit(encode_entry(restoration))
     election.world.run_for(1)
     assert wait_for_counts(election, election.trustees[3 * is_checked :]) == (0, 12)
+
+
+def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks(election):
+    for trustee in election.trustees:
+        trustee.crash()
+    add_depositors(election, 12)
+    snapshots = create_snapshots(election)
+    for trustee in election.trustees:
+        trustee.start()
+    election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
+    recover_from_snapshots(election, snapshots)
+    election.wait_for_devices(election.add_leaving_devices(3, rtt_ms=70.0, choice=NO))
+    assert wait_for_counts(election, election.trustees) == (12, 0)
+    reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
+    assert reasons == [UncountedReason.WAITING] * 3

@@ -55,12 +55,16 @@ class ReserveProver:
             self._request_proof()
 
     def _request_proof(self) -> None:
+        server_count = receiver_count = self._manifest.server_count
         if not self._own_signature:
             if self._machine.committed.deposits.pending.exclusive_count < MIN_SET_SIZE:
                 return
             self._own_signature = self._signing_key.sign(self._digest)
+            # All servers sign at once, so only a retry goes to all of them.
+            receiver_count = min(server_count, 2 * self._manifest.fault_limit + 2)
         statement = ReserveStatement(self._own_signature, is_request=not self.proof)
-        self._runtime.broadcast(range(self._manifest.server_count), statement)
+        indexes = range(self._runtime.server_index, self._runtime.server_index + receiver_count)
+        self._runtime.broadcast((index % server_count for index in indexes), statement)
 
     def _handle_statement(self, sender: int, statement: ReserveStatement) -> None:
         if statement.is_request and self._own_signature:
