@@ -37,12 +37,12 @@ class PinnedCluster(LocalCluster):
     """Runs every server on the first of this process's cores, and the rest on the others."""
 
     async def start(self, *arguments, **options) -> None:
-        os.sched_setaffinity(0, CORES[:1])
         await super().start(*arguments, **options)
+        for processes, cores in ((self.trustees, CORES[1:] or CORES), (self.servers, CORES[:1])):
+            for item in processes:
+                for thread in Path(f"/proc/{item._process.pid}/task").iterdir():
+                    os.sched_setaffinity(int(thread.name), cores)
         os.sched_setaffinity(0, CORES[1:] or CORES)
-        for trustee in self.trustees:
-            await trustee.kill()
-            await trustee.start()
 
 
 class ProbedSimulation(Simulation):

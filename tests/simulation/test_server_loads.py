@@ -6,14 +6,16 @@ import pytest
 
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
 from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.deposits.messages import StoreDeposits
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.liveness import Ping, Pong
 from ruvera.node.server_loads import IDLE_LOAD, LoadReport
 from ruvera.protocol import frames
 from ruvera.runtime import call_periodically
-from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.final_checks import wait_for_receipts
+from tests.simulation.harness.gateways import RawDevice, create_open, restrict_gateways
 from tests.simulation.harness.loads import set_loads
-from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.observers import record_frames, record_messages
 
 pytestmark = pytest.mark.parametrize("server_count", [12])
 ALL_SERVERS = range(12)
@@ -87,6 +89,34 @@ def test_deposit_is_requested_at_once_for_30_s_after_stalls(
         election.world.run_for(0.1)
         assert sum(isinstance(item, frames.DepositRequest) for item in device.received) == count
         device.send_frame(create_open(election, voter))  # This ends the session.
+
+
+def test_early_deposits_are_not_recorded_while_clusters_are_quick(election):
+    set_loads(election, dict.fromkeys(ALL_SERVERS, 0.1))
+    for node in election.world.list_programs():
+        node.gateway.load.record_lag(2.0)
+    election.world.run_for(3)
+    deposits = record_frames(election, frames.Deposit)
+    uploads = record_messages(election, StoreDeposits)
+    wait_for_receipts(election, election.add_devices(20, spread_s=0.1, rtt_ms=20.0))
+    assert len(deposits) == 20 and not uploads
+
+
+@pytest.mark.parametrize(("cpu_share", "min_s", "max_s"), [(0.1, 0, 2.5), (0.9, 3, 20.5)])
+def test_open_pages_of_a_busy_gateway_reconnect_late(election, cpu_share, min_s, max_s):
+    set_loads(election, dict.fromkeys(ALL_SERVERS, cpu_share))
+    server = (election.find_leader() + 1) % len(ALL_SERVERS)
+    with restrict_gateways(election, [server]):
+        election.add_devices(10, reading_s=100, rtt_ms=20.0)
+        election.world.run_for(45)
+    assert get_node(election, server).gateway.idle_count == 10
+    opens = record_frames(election, frames.Open)
+    for session in list(get_node(election, server).gateway._idle.open_frames):
+        session.redirect()
+    election.world.run_for(min_s)
+    assert not opens
+    election.world.run_for(max_s - min_s)
+    assert len(opens) == 10
 
 
 def test_busy_server_rarely_coordinates(election):

@@ -33,6 +33,8 @@ QUEUED_TIMEOUT_FACTOR = 3.0
 MAX_QUEUED_EXPONENT = 3
 # Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 MAX_IDLE_RECONNECT_DELAY_S = 2.0
+# The range after a busy gateway. It begins after the casts' failover, and a cast ends the wait.
+BUSY_IDLE_RECONNECT_DELAYS_S = (3.0, 20.0)
 
 
 def compute_progress_timeout_s(grace_s: float, has_deposit_proof: bool) -> float:
@@ -67,6 +69,7 @@ class GatewayLink:
         self.backoff = Backoff(rng)
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
+        self.is_gateway_busy = False
         self._preferred_servers: list[ServerInfo] = []
         self._queueing_servers: set[str] = set()
         self._was_referred = self._was_queued = False
@@ -168,7 +171,12 @@ class GatewayLink:
         """
         delay_s = self.backoff.record_failure(retry_after_s)
         if self.gateway is not None and self._progress_s == inf and not self._preferred_servers:
-            delay_s = max(delay_s, self._rng.uniform(0, MAX_IDLE_RECONNECT_DELAY_S))
+            range_s = (
+                BUSY_IDLE_RECONNECT_DELAYS_S
+                if self.is_gateway_busy
+                else (0, MAX_IDLE_RECONNECT_DELAY_S)
+            )
+            delay_s = max(delay_s, self._rng.uniform(*range_s))
         self._connect_at_s = self._loop.time() + delay_s
         await self._close_gateway(reason)
 

@@ -303,6 +303,7 @@ class VoterClient:
         link.progress_timeout_s = compute_progress_timeout_s(
             self._manifest.grace_s, self.device.deposit_proof is not None
         )
+        link.is_gateway_busy = self.device.is_gateway_busy
         link.queued_timeout_s = compute_queued_timeout_s(
             self.device.get_time_until_grace_end_s(), link.progress_timeout_s
         )

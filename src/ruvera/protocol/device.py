@@ -168,6 +168,11 @@ class Device:
         has_join = self._state.attempt is not None and self._tracker.election_key is not None
         return self.is_casting and has_join
 
+    @property
+    def is_gateway_busy(self) -> bool:
+        """Whether the latest Welcome has stated that."""
+        return self._busy_next_frame_s > 0
+
     def get_cast_duration_s(self) -> float:
         """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
         return self._clock.get_cast_duration_s()

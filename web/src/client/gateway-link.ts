@@ -24,6 +24,8 @@ const QUEUED_PROGRESS_TIMEOUT_MS = 200_000;
 const QUEUED_TIMEOUT_FACTOR = 3;
 // Open pages outnumber casts twentyfold. When a region fails, their handshakes must not come first.
 const MAX_IDLE_RECONNECT_DELAY_MS = 2000;
+// The range after a busy gateway. It begins after the casts' failover, and a cast ends the wait.
+const BUSY_IDLE_RECONNECT_DELAYS_MS = [3000, 20_000] as const;
 
 /** Returns a timeout with which a stalling gateway uses up only a third of a short grace. */
 export function computeProgressTimeoutMs(graceS: number, hasDepositProof: boolean): number {
@@ -44,6 +46,7 @@ export class GatewayLink {
   readonly backoff = new Backoff();
   connection: Connection | null = null;
   isClosed = false;
+  isGatewayBusy = false;
   progressTimeoutMs = PROGRESS_TIMEOUT_MS;
   queuedTimeoutMs = QUEUED_PROGRESS_TIMEOUT_MS;
   #nextConnection: Connection | null = null;
@@ -129,7 +132,10 @@ export class GatewayLink {
     this.#preferredServers = nextServer && !this.#wasReferred ? [nextServer] : [];
     let delayMs = this.backoff.recordFailure(retryAfterMs);
     if (this.connection && this.#progressMs === Infinity && this.#preferredServers.length === 0) {
-      delayMs = Math.max(delayMs, Math.random() * MAX_IDLE_RECONNECT_DELAY_MS);
+      const [minMs, maxMs] = this.isGatewayBusy
+        ? BUSY_IDLE_RECONNECT_DELAYS_MS
+        : [0, MAX_IDLE_RECONNECT_DELAY_MS];
+      delayMs = Math.max(delayMs, minMs + Math.random() * (maxMs - minMs));
     }
     this.connection?.close();
     this.connection = null;

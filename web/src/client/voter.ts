@@ -296,6 +296,7 @@ export class VoterClient {
       const { graceS } = this.lookup.manifest;
       link.progressTimeoutMs = computeProgressTimeoutMs(graceS, device.depositProof !== null);
       const remainingMs = device.getTimeUntilGraceEndMs();
+      link.isGatewayBusy = device.isGatewayBusy;
       link.queuedTimeoutMs = computeQueuedTimeoutMs(remainingMs, link.progressTimeoutMs);
       link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
       if (step.waitReason === "lobby") link.backoff.reset(); // The gateway has admitted the cast.

@@ -294,6 +294,11 @@ export class Device {
     };
   }
 
+  /** Whether the latest Welcome has stated that. */
+  get isGatewayBusy(): boolean {
+    return this.#busyNextFrameMs > 0;
+  }
+
   /** Returns the time within which the gateway answers the Hello that the driver now sends. */
   startHelloTimer(isAfterOpen: boolean): number {
     const busyMs = isAfterOpen ? this.#busyNextFrameMs : 0;

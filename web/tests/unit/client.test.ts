@@ -135,6 +135,19 @@ describe("GatewayLink", () => {
     link.close();
   });
 
+  test("delays an idle reconnection longer after a busy gateway", async () => {
+    const { link, open } = await createLink();
+    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    link.recordProgress(true);
+    link.isGatewayBusy = true;
+    link.disconnect();
+    await vi.advanceTimersByTimeAsync(11_400);
+    expect(open).toHaveBeenCalledTimes(1);
+    await vi.advanceTimersByTimeAsync(200);
+    expect(open).toHaveBeenCalledTimes(2);
+    link.close();
+  });
+
   test.each([
     [70, 300],
     [400, 150],

@@ -81,7 +81,8 @@ class CastDeposit:
         clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
         # This gateway and the next may both stall until the member has left. For a queued cast, a
         # later request would cost packets of its own, and make the heartbeats frequent again.
-        if self._context.loads.has_stalls or (is_queued and self._context.loads.is_busy):
+        loads = self._context.loads
+        if (loads.has_stalls or (is_queued and loads.is_busy)) and not self._is_exclusive_due():
             due_s = self._arrival.started_s
         if clock.period is frames.Period.GRACE:
             spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S

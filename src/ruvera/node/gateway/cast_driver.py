@@ -110,8 +110,7 @@ class CastDriver:
                 proof = b"" if action.is_exclusive else context.reserve.proof
                 cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive, proof)))
             case actions.DeferDeposit():
-                response_time_ms = cast.hello.response_time_ms
-                self.backlog.add_deposit(cast.voter_index, action.deposit, response_time_ms)
+                self.backlog.add_deposit(cast, action.deposit)
             case actions.RecordDeposit():
                 self.backlog.discard_deposit(cast.voter_index)
                 self._record_deposit(cast.voter_index, action.deposit)

@@ -11,10 +11,12 @@ A deferral delays only the proof. See journal/decisions/deposit-feedback.md.
 
 from collections.abc import Callable
 from math import inf
+from typing import NamedTuple
 
 from ruvera.election.limits import compute_max_deposit_rate
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.recorder import DepositRecorder
+from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
@@ -36,6 +38,13 @@ SLOW_RESPONSE_TIME_MS = 1000 * PEER_TIMEOUT_S
 FINAL_PERIOD_S = DEVICE_TIMEOUT_S
 MAX_DEPOSIT_COUNT = 5000
 MAX_RELEASES_PER_ITERATION = 20
+# A deposit that was requested early waits until the usual time of a request.
+MIN_CAST_AGE_S = 2 * PEER_TIMEOUT_S - TICK_INTERVAL_S
+
+
+class _HeldDeposit(NamedTuple):
+    deposit: frames.Deposit
+    due_s: float
 
 
 class DepositBacklog:
@@ -56,7 +65,7 @@ class DepositBacklog:
         self._recorder = recorder
         self._is_congested = is_congested
         self._on_due = on_due
-        self._deposits: dict[int, frames.Deposit] = {}
+        self._deposits: dict[int, _HeldDeposit] = {}
         self._bucket = TokenBucket(context.runtime, BURST_S, self._compute_rate, MIN_BURST_COUNT)
         self._departure_times_s: dict[int, float] = {}
         self._timer = ConditionalTimer(
@@ -66,11 +75,12 @@ class DepositBacklog:
     def __len__(self) -> int:
         return len(self._deposits)
 
-    def add_deposit(self, voter_index: int, deposit: frames.Deposit, response_time_ms: int) -> None:
-        """Hold the unverified fallback `deposit` of a connected device, unless it is due now."""
+    def add_deposit(self, cast: Arrival, deposit: frames.Deposit) -> None:
+        """Hold the unverified fallback `deposit` of the connected `cast`, unless it is due now."""
+        voter_index = cast.voter_index
         self._departure_times_s.pop(voter_index, None)
-        self._deposits[voter_index] = deposit
-        if response_time_ms >= SLOW_RESPONSE_TIME_MS and not self._is_congested():
+        self._deposits[voter_index] = _HeldDeposit(deposit, cast.started_s + MIN_CAST_AGE_S)
+        if cast.hello.response_time_ms >= SLOW_RESPONSE_TIME_MS and not self._is_congested():
             self._release_deposit(voter_index)
         elif len(self._deposits) > MAX_DEPOSIT_COUNT:
             self._release_deposit(next(iter(self._deposits)))
@@ -106,12 +116,14 @@ class DepositBacklog:
         if oldest_voter is None or self._is_congested():
             return None
         voter_index, departure_s = next(iter(self._departure_times_s.items()), (None, inf))
-        if self._context.runtime.get_monotonic_s() - departure_s >= DEPARTURE_DELAY_S:
+        now_s = self._context.runtime.get_monotonic_s()
+        if now_s - departure_s >= DEPARTURE_DELAY_S:
             return voter_index
-        return oldest_voter if self._bucket.take_token() else None
+        is_due = now_s >= self._deposits[oldest_voter].due_s
+        return oldest_voter if is_due and self._bucket.take_token() else None
 
     def _release_deposit(self, voter_index: int) -> None:
-        deposit = self._deposits[voter_index]
+        deposit = self._deposits[voter_index].deposit
         self.discard_deposit(voter_index)
         if self._context.state.get_receipt_index(voter_index) is None:
             self._on_due(voter_index, deposit)
