@@ -14,6 +14,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
+from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit
 
@@ -91,6 +92,19 @@ def test_gateway_requests_all_deposits_after_two_seconds(election):
         received = (frame for device in devices for frame in device.received)
         requests = (frame for frame in received if isinstance(frame, frames.DepositRequest))
         assert [request.is_exclusive for request in requests] == expected
+
+
+@pytest.mark.parametrize("has_stalled", [False, True])
+def test_busy_gateway_requests_no_more_than_the_reserve_before_its_proof(election, has_stalled):
+    record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    set_loads(election, {1: 0.9})
+    election.world.hosts[1].program.gateway.load.record_lag(2.0 * has_stalled)
+    devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
+    for duration_s, expected_count in [(1, 0), (3, RESERVE_SIZE)]:
+        election.world.run_for(duration_s)
+        received = (frame for device in devices for frame in device.received)
+        requests = [frame for frame in received if isinstance(frame, frames.DepositRequest)]
+        assert requests == [frames.DepositRequest(True)] * expected_count
 
 
 @pytest.mark.usefixtures("full_reserve")
