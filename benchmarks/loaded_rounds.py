@@ -16,7 +16,9 @@ from typing import Any
 import click
 
 from benchmarks.virtual_replay import REGION_ROUND_TRIPS_MS
+from ruvera.consensus.messages import URGENT_MESSAGE_TYPES
 from ruvera.crypto.signing import VerifyingKey
+from ruvera.node.server_loads import IDLE_LOAD
 from ruvera.serialization import Record, encode
 from tests.simulation.harness import world
 from tests.simulation.harness.world import Host, SimulatedRuntime
@@ -62,9 +64,11 @@ class Core(SimulatedRuntime):
             if not self.slowdown or receiver == self.server_index:
                 super().broadcast([receiver], message)
                 continue
-            if receiver not in self._outbox:
-                self._queue.append((self._write_messages, (receiver,)))
             self._outbox.setdefault(receiver, []).append(message)
+            if type(message) in URGENT_MESSAGE_TYPES:
+                self._write_messages(receiver)
+            else:
+                self._queue.append((self._write_messages, (receiver,)))
 
     def run_background_jobs(self, get_load: Callable[[], float]) -> None:
         """Keep this core busy for the share `get_load()` of the time."""
@@ -73,13 +77,18 @@ class Core(SimulatedRuntime):
         self.world.schedule(delay_s, self.run_background_jobs, get_load)
 
     def _write_messages(self, receiver: int) -> None:
-        messages, peer = self._outbox.pop(receiver), self.world.hosts[receiver]
+        messages, peer = self._outbox.pop(receiver, None), self.world.hosts[receiver]
+        if messages is None:
+            return
         items = [(item.__struct_config__.tag, encode(item)) for item in messages]
         cost_s = WRITE_COST_S + BYTE_COST_S * sum(len(data) for _, data in items)
         charge_core(cost_s)
         self.write_count += 1
         delay_s = max(REGION_ROUND_TRIPS_MS[self.host.region][peer.region], 1) / 2000
-        peer.runtime.schedule(delay_s, peer.runtime._read_messages, self.server_index, items, cost_s)
+        delay_s += self.slowdown * Core.cost_s
+        peer.runtime.schedule(
+            delay_s, peer.runtime._read_messages, self.server_index, items, cost_s
+        )
 
     def _read_messages(self, sender: int, items: list[tuple[str, bytes]], cost_s: float) -> None:
         charge_core(cost_s)
@@ -139,6 +148,10 @@ def measure_case(case: tuple[int, float, int]) -> str:
     rng, cores = cluster.world.rng, [host.runtime for host in cluster.hosts]
     leader_index = cluster.find_leader()
     leader = cluster.get_replica(leader_index)
+    start_s = cluster.world.now_s - 0.01
+    leader.set_load_source(
+        lambda index: max(IDLE_LOAD, cores[index].busy_s / (cluster.world.now_s - start_s))
+    )
     for index, core in enumerate(cores):
         core.slowdown = 1.1 if index == leader_index else rng.uniform(0.7, 1.4)
         load = min(median_load * core.slowdown * rng.uniform(0.8, 1.2), 0.8)
@@ -188,7 +201,9 @@ def measure_case(case: tuple[int, float, int]) -> str:
 )
 @click.option("--seeds", "seed_count", default=2, show_default=True)
 @click.option("--processes", "process_count", default=6, show_default=True)
-def run_benchmark(cases: tuple[tuple[int, float], ...], seed_count: int, process_count: int) -> None:
+def run_benchmark(
+    cases: tuple[tuple[int, float], ...], seed_count: int, process_count: int
+) -> None:
     """Measure each case. A run fails unless every entry commits."""
     runs = [(*case, seed) for case, seed in product(cases, range(seed_count))]
     with ProcessPoolExecutor(process_count, max_tasks_per_child=1) as executor:

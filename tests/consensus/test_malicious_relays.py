@@ -107,3 +107,17 @@ def test_silent_servers_sign_an_overdue_round():
     for _ in range(5):
         cluster.commit_payloads(timeout_s=2)
     assert cluster.get_replica(0).term == term
+
+
+def test_busier_half_does_not_relay_and_idle_liars_at_most_double_their_share():
+    cluster = start_cluster(60)
+    leader = cluster.find_leader()
+    region = [index for index in cluster.list_followers() if index % 4 == (leader + 1) % 4]
+    liars, busiest = region[:2], region[-5:]
+    loads = {index: 0.5 + index / 200 for index in cluster.indexes} | dict.fromkeys(liars, 0.0)
+    cluster.get_replica(leader).set_load_source(loads.__getitem__)
+    requests = cluster.record_messages(RelayRequest)
+    cluster.world.run_for(30)
+    relays = [receiver for _, receiver, _ in requests if receiver in region]
+    assert len(relays) > 100 and not set(relays).intersection(busiest)
+    assert sum(map(relays.count, liars)) / len(relays) < 2.5 * len(liars) / len(region)

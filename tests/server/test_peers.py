@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 
-from ruvera.consensus.messages import Superseded
+from ruvera.consensus.messages import AcknowledgementBatch, Superseded
 from ruvera.election.identity import generate_identity, save_identity
 from ruvera.errors import VerificationError
 from ruvera.serialization import Record, encode
@@ -333,3 +333,14 @@ async def test_superseded_process_is_told_on_its_older_connection(mesh):
         await asyncio.wait_for(reader.readuntil(encode(message)), TIMEOUT_S)
     for _, writer in streams:
         writer.transport.abort()
+
+
+async def test_urgent_message_leaves_at_once_behind_the_queued_ones(mesh):
+    await mesh.connect_servers(2)
+    received, link = mesh.received[1], mesh.transports[0]._links[1]
+    mesh.runtimes[1].subscribe(AcknowledgementBatch, lambda _, item: received.append(item))
+    mesh.runtimes[0].send(1, Payload(b"first"))
+    assert link.pending_frames
+    mesh.runtimes[0].send(1, AcknowledgementBatch(1, ()))
+    assert not link.pending_frames
+    await wait_until(lambda: received == [(0, b"first"), AcknowledgementBatch(1, ())])

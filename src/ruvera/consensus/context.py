@@ -112,6 +112,8 @@ class ReplicaContext:
         self.deferred_payloads: list[bytes] = []
         # Whether the last acknowledgement went to a relay.
         self.is_relayed = False
+        # The CPU load that a server reports.
+        self.get_load: Callable[[int], float] = lambda _server: 0.0
         self.term_listeners: list[Callable[[], None]] = []
 
     @property

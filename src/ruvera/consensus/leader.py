@@ -340,8 +340,7 @@ class Leader:
             passive_servers=passive_servers,
         )
         self._send_to_followers(self.endorsements.attach_macs(append, batch))
-        # Messages leave only when this callback returns. Deferring the local append lets the
-        # followers judge and fsync in parallel with the leader.
+        # Deferred, so that the rest of this callback sees the log as it was before this round.
         context.runtime.call_later(0.0, lambda: self._finish_round(append))
 
     def _finish_round(self, append: Append) -> None:

@@ -286,6 +286,12 @@ class RelayRequest(Record, frozen=True, tag="ledger.relay"):
     message: Append
 
 
+# A round waits for each of these in turn, so they leave without waiting for the event loop.
+URGENT_MESSAGE_TYPES = frozenset(
+    {EndorsementRequest, Endorsement, RelayRequest, Append, AcknowledgementBatch}
+)
+
+
 class FetchRequest(Record, frozen=True, tag="ledger.fetch"):
     """Asks any server for the entries from `first_index` on of the log with `end_root`.
 

@@ -93,12 +93,15 @@ class FanOut:
     ) -> int:
         """Return a random one of `servers` among those with the f + 1 latest acknowledgements.
 
-        With the latest alone, a relay would keep its role by delaying the others.
+        With the latest alone, a relay would keep its role by delaying the others. Of more than
+        f + 1 such servers it omits the busier half, so a false load at most doubles a share.
         """
         servers = [server for server in servers if server not in silent] or servers
         times_s = sorted([last_round_s[server] for server in servers], reverse=True)
-        oldest_s = times_s[min(self._context.manifest.fault_limit, len(servers) // 2)]
-        return self._runtime.rng.choice([i for i in servers if last_round_s[i] >= oldest_s])
+        rank = min(self._context.manifest.fault_limit, len(servers) // 2)
+        loads = {i: self._context.get_load(i) for i in servers if last_round_s[i] >= times_s[rank]}
+        max_load = sorted(loads.values())[max(rank, len(loads) // 2)]
+        return self._runtime.rng.choice([i for i, load in loads.items() if load <= max_load])
 
     def send_probe(self, heartbeat: Append, silent: Collection[int]) -> None:
         """Send `heartbeat` directly to the `silent` servers that their relays may not reach."""

@@ -286,6 +286,10 @@ class Replica:
         self._barrier.set_routing(network, probe_server)
         return self._barrier
 
+    def set_load_source(self, get_load: Callable[[int], float]) -> None:
+        """As the leader, prefer relays with a low `get_load(server)`."""
+        self._context.get_load = get_load
+
     def evict_servers(self, servers: Iterable[int]) -> None:
         """On the leader, list `servers` as not live until each acknowledges another round."""
         if self._leader is not None:
@@ -478,13 +482,9 @@ class Replica:
             self._catch_up.schedule_gap_check()
 
     def _handle_relay_request(self, sender: int, request: RelayRequest) -> None:
-        context, append = self._context, request.message
-        content = self._follower.verify_message(append)
+        content = self._follower.verify_message(request.message)
         self._relay.forward_request(request)
-        # Deferred, so that the forwarded copies leave before this server applies the round.
-        context.runtime.call_later(
-            0.0, lambda: self._follow_leader(context.server_index, append, content)
-        )
+        self._follow_leader(self._context.server_index, request.message, content)
 
     def _handle_acknowledgements(self, sender: int, batch: AcknowledgementBatch) -> None:
         if self._leader is None:

@@ -101,6 +101,7 @@ class ServerLoads:
         self._sent_count = 0.0
         self._next_summary_s = 0.0
         runtime.subscribe(LoadReport, self._handle_report)
+        replica.set_load_source(self.get_load)
 
     @property
     def has_reports(self) -> bool:

@@ -10,7 +10,7 @@ from functools import reduce
 from random import Random, SystemRandom
 from typing import Any
 
-from ruvera.consensus.messages import Superseded
+from ruvera.consensus.messages import URGENT_MESSAGE_TYPES, Superseded
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.runtime import MessageT, ResultT
 from ruvera.serialization import Decoder, Record, encode
@@ -86,7 +86,7 @@ class LoopRuntime:
 
     def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
         """Send `message` to several servers, encoding it once."""
-        payload = encode(message)
+        payload, is_urgent = encode(message), type(message) in URGENT_MESSAGE_TYPES
         for receiver_index in receiver_indexes:
             if receiver_index == self.server_index:
                 self._loop.call_soon(self.dispatch_frame, receiver_index, payload)
@@ -94,6 +94,8 @@ class LoopRuntime:
                 self._transport.send_on_all_connections(receiver_index, payload)
             else:
                 self._transport.send(receiver_index, payload)
+                if is_urgent:
+                    self._transport.flush_link(receiver_index)
 
     def dispatch_frame(self, sender_index: int, payload: bytes | memoryview | Record) -> None:
         """Pass `payload`, decoded if necessary, to the handler of its message type."""

@@ -126,6 +126,11 @@ class PeerTransport:
         link.pending_frames += LENGTH_PREFIX.pack(len(payload))
         link.pending_frames += payload
 
+    def flush_link(self, receiver_index: int) -> None:
+        """Write the queued frames for `receiver_index` now."""
+        if (link := self._links.get(receiver_index)) is not None:
+            _write_frames(link)
+
     def send_on_all_connections(self, receiver_index: int, payload: bytes) -> None:
         """Send `payload` also on the older connection, which may be that of another process."""
         self.send(receiver_index, payload)
@@ -184,11 +189,7 @@ class PeerTransport:
     def _flush_links(self) -> None:
         links, self._links_to_flush = self._links_to_flush, []
         for link in links:
-            if link.connections and link.pending_frames:
-                frames, link.pending_frames = link.pending_frames, bytearray()
-                transport = link.connections[-1].transport
-                if not transport.is_closing():
-                    transport.write(frames)
+            _write_frames(link)
 
     async def _maintain_link(self, peer_index: int) -> None:
         link = self._links[peer_index]
@@ -221,6 +222,15 @@ class PeerTransport:
             logger.debug("cannot connect to server %d: %r", peer_index, error)
         else:
             await connection.handshake_ended.wait()
+
+
+def _write_frames(link: _Link) -> None:
+    """Write the pending frames of `link`, unless it has no connection."""
+    if link.connections and link.pending_frames:
+        frames, link.pending_frames = link.pending_frames, bytearray()
+        transport = link.connections[-1].transport
+        if not transport.is_closing():
+            transport.write(frames)
 
 
 def _abort_connections(link: _Link, keep_count: int) -> None:

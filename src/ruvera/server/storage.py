@@ -9,7 +9,14 @@ from threading import Thread
 
 from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
-from ruvera.runtime import DeleteRange, Operation, ReplaceRecords, SnapshotWriter, Table
+from ruvera.runtime import (
+    DeleteRange,
+    Operation,
+    PutLogValue,
+    ReplaceRecords,
+    SnapshotWriter,
+    Table,
+)
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
 
@@ -68,7 +75,11 @@ class GroupCommitStorage:
             )
         if not self._is_committing:
             self._is_committing = True
-            self._loop.call_soon(call_or_abort, self._begin_commit)
+            # A round waits for its sync. Rows wait for the others of this loop iteration.
+            if any(isinstance(item, PutLogValue | ReplaceRecords) for item in operations):
+                call_or_abort(self._begin_commit)
+            else:
+                self._loop.call_soon(call_or_abort, self._begin_commit)
 
     def read_snapshot(self) -> bytes:
         """Return the unverified snapshot, or no bytes."""
