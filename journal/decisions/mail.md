@@ -35,7 +35,18 @@ The load of other jobs varied from 7 to 41, so the rows compare only roughly.
 | The same, later, at a load of 3 to 6 | 32 | 20,000 | 775, 782, 863 | 1.05 to 1.15 ms |
 | One fsync for the replies of 2 ms; run at the same time as the row above, on other cores | 32 | 20,000 | 855, 882, 936 | 0.98 to 1.08 ms |
 
-The target of 1,000 a second is missed. The command fills one core, so the next step is a second process.
+Then, alternately on two cores at a load of 37, with 32 connections and 20,000 members:
+
+| Version | Messages/s | CPU of the command for each | CPU of aiosmtpd and the check for each |
+| --- | --- | --- | --- |
+| As in the last row | 740, 624, 758 | 1.10, 1.11, 1.07 ms | 0.94, 0.94, 0.98 ms |
+| One fsync for a third of the connections, one timer for a message, three checks of a row instead of four, cached dates and paragraphs | 900, 662, 810 | 0.82, 0.84, 0.99 ms | 0.86, 0.85, 0.96 ms |
+
+Those changes were not timed separately. Before them, the profile had 11% in the commit, 15% in the row's checks, 10% in composing and 3% in the library's timers.
+Running aiosmtpd on uvloop gained nothing that exceeded the noise (826 against 743, and 780 against 810).
+
+The target of 1,000 a second is missed. aiosmtpd alone allows 1,040 to 1,180 there, so a second process of the command could gain little. Neither process filled its core:
+the fsync blocks the event loop, and was 9% of the last profile. A commit in a thread is the next step, and needs another lock than SQLite's exclusive mode.
 
 Peak memory was 71 MiB for 20,000 members and 73 MiB for 100,000. With a TLS context for each of 64 connections it was 141 MiB.
 

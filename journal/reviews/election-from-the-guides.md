@@ -52,18 +52,18 @@ All ran on loopback, on four shared cores, with a grace of 10 to 30 s. Each was 
 | The postal guide called `postal mark` safe to repeat, but the same `--output` is refused. It advised `postal.csv` for zero envelopes, which is refused if a listed member voted online. | The guide |
 | No guide showed `ruvera receipt --code`, although a member knows no voter index. The officer's guide built the site "once the servers run", before the trustees have made the key. `deployment check` refuses the URL of `page serve`. | The guides |
 
-## Left as they are
+## Fixed later
 
-These are wordings and conveniences. None has an expected-failure test.
-
-- A member who deposited is told to vote again after five minutes without a receipt. In A, all 27 receipts came only after the close, so that advice can only worry members of a small election.
-- While the close waits for paper, `ruvera status` still says "a set needs 7 more ballots", although nobody can vote. During the key generation it says "0 uncounted".
-- If under ten paper ballots stay uncounted, the trustees confirm "0 paper ballots", while the officer has entered 6.
-- `amend reissue` does not say that it has cleared a mark. `postal check` and `postal count` refuse that member later.
-- `postal mark` does not compare a row's name with the member's, so a mistyped ID marks another member.
-- After a recovery that dropped marks, and before any `amend` command, `postal check` advises removing those members, and not `amend resume`.
-- A trustee that cannot connect prints the HTTP library's text, with `<ssl.SSLContext object at ...>`.
-- The operator's guide starts a server only through systemd. Whoever tries it on one machine must find `ruvera server` in `--help`.
+| Find | Fix |
+| --- | --- |
+| A depositor is told to vote again after five minutes without a receipt. In A, all 27 receipts came only after the close. | That instruction is a promise, and stays. The page and the command add that a receipt can take until after the close. |
+| While the close waited for paper, `ruvera status` said "a set needs 7 more ballots". During the key generation it said "0 uncounted". | It says "too few for a set", and omits the line before the key. |
+| If under ten paper ballots stayed uncounted, the trustees confirmed "0 paper ballots". | They confirm the number, and that it is too few. |
+| `amend reissue` did not say that it had cleared a mark. | It does. |
+| A mistyped ID in `postal mark` marked another member. | A row's name must have all words of the member's, or the reverse. |
+| After a recovery that dropped marks, `postal check` advised removing those members. | It advises `amend resume`. |
+| A trustee that could not connect printed `<ssl.SSLContext object at ...>`. | It prints the cause, as the other commands do. |
+| The operator's guide started a server only through systemd. | The guide |
 
 ## Not tried
 

@@ -32,7 +32,8 @@ the whole set after a single recovery. That is likelier than two recoveries, so 
 ### Options for finding 3
 
 A server cannot tell a suspension from a step of its wall clock. For 80 s after either, it states no upper bound below that clock. The bound stays true if the clock is fast, but not if it is slow.
-Declaring the time unknown after each step would also cover that, but changes the ticks and the period. The lower bound stays true, and the certificate can still omit that outage.
+Declaring the time unknown after each step would also cover that, but changes the ticks and the period. The lower bound stays true, and the certificate could still omit that outage.
+Both were [fixed later](../decisions/suspended-machines.md).
 
 ## What held
 
