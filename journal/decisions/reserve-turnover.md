@@ -1,0 +1,57 @@
+# When the root replaces the reserve
+
+## Problem
+
+An exclusive depositor gets its receipt only after ten later members have deposited in its place. The root asks for those once the oldest deposit
+has a certain age. The design's 150 s came from a model. A lower age gives earlier receipts, and counts more ballots through the trustees.
+
+## Method
+
+`python -m benchmarks.reserve_turnover`: five servers and four trustees in virtual time, 900 s of casts, and members who leave after 3 to 60 s.
+The stay ends with a deposit's proof or a receipt. The receipt time is that of the subtotal's commit. Each row is one run, and every count was exact.
+
+## One age (seed 1)
+
+| Casts a minute | Age, s | Stay p50 / p99, s | Receipt p50 / p99, s | Receipts after 300 s | In peer clusters |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 30 | 0.37 / 2.5 | 160 / 297 | 0 of 86 | 0 |
+| | 75 | 0.37 / 2.8 | 151 / 308 | 1 | 0 |
+| | 150 | 0.45 / 2.9 | 169 / 362 | 5 | 0 |
+| | 240 | 2.24 / 2.9 | 209 / 403 | 14 | 0 |
+| 20 | 30 | 0.37 / 2.7 | 54 / 85 | 0 of 296 | 0 |
+| | 75 | 0.60 / 3.2 | 62 / 119 | 0 | 0 |
+| | 150 | 2.28 / 3.2 | 95 / 194 | 0 | 7% |
+| | 240 | 2.30 / 3.2 | 153 / 276 | 0 | 8% |
+| 200 | 30 | 2.22 / 3.0 | 3.3 / 36 | 0 of 2,992 | 72% |
+| | 75 | 2.26 / 3.1 | 2.8 / 80 | 0 | 88% |
+| | 150 | 2.27 / 3.1 | 2.7 / 153 | 0 | 91% |
+| | 240 | 2.27 / 3.0 | 2.6 / 243 | 0 | 94% |
+
+**Wrong guess.** We expected a trade between the stay and the receipt time, and [had written](standing-lobby.md) that the stay does not depend on the age.
+A lower age shortens both, since the root's request comes at once and a gateway's after 2 s. The real trade is against the peer share, and only where clusters form.
+
+## Two ages (seed 2)
+
+The second rule asks after 30 s if a fallback waits and no cluster has opened for 30 s.
+
+| Casts a minute | Rule | Stay p50 / p99, s | Receipt p50 / p99, s | In peer clusters |
+| --- | --- | --- | --- | --- |
+| 6 | 150 s | 0.46 / 3.2 | 179 / 299 | 0 |
+| | **And 30 s** | 0.42 / 2.4 | 153 / 269 | 0 |
+| 20 | 150 s | 2.29 / 3.1 | 69 / 184 | 10% |
+| | **And 30 s** | 0.41 / 2.7 | 51 / 98 | 0 |
+| 60 | 150 s | 2.33 / 3.3 | 11.2 / 164 | 59% |
+| | **And 30 s** | 2.32 / 3.3 | 11.6 / 163 | 57% |
+
+## Choice
+
+Two ages. One age of 30 s would move about 29,000 ballots a day into sets (computed), which is most of the 2% that a day may have. Slow traffic loses its few
+peer clusters instead. Without the condition of a waiting fallback, any pause of 30 s would turn the first ten members of the next burst into depositors.
+
+## The reserve at peak
+
+On 200 machines at 40,000 a minute, 0.3% of the casts deposited and waited 7 to 16 s. That is far below any age above. Slow devices are 0.1%. We attribute the rest to
+the reserve's size, which moves between 12, 22 and 32 as the reserved voters cross multiples of 500: the pending deposits varied from 13 to 32. Each fall allows a set, and each rise asks for ten.
+
+We built no hysteresis. The reserve's members always wait, so by Little's law their total wait is fixed: about 22 s in each second. Under 0.1% of the casts
+would each wait over 33 s instead, and the slow devices alone already fill that share.
