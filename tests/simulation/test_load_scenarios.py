@@ -85,27 +85,18 @@ def test_gateway_is_no_longer_local_once_its_tickets_stop(election: SimulatedEle
 
 
 @pytest.mark.parametrize(
-    ("is_surging", "is_busy", "ticket_rate", "expected"),
-    [
-        (False, False, 70, True),
-        (False, True, 69, False),
-        (True, False, 19, True),
-        (True, False, 18, False),
-        (True, True, 10, True),
-        (True, True, 9, False),
-    ],
+    ("is_surging", "ticket_rate", "expected"),
+    [(False, 70, True), (False, 69, False), (True, 19, True), (True, 18, False)],
 )
-@pytest.mark.parametrize("server_count", [8])
-def test_gateway_is_local_from_a_ticket_rate_that_falls_with_the_load(
+@pytest.mark.parametrize("server_count", [8, 12])
+def test_gateway_is_local_from_a_ticket_rate_that_is_lower_in_a_surge(
     election: SimulatedElection,
     monkeypatch: pytest.MonkeyPatch,
     is_surging: bool,
-    is_busy: bool,
     ticket_rate: int,
     expected: bool,
 ) -> None:
     monkeypatch.setattr(placement.Placement, "is_surging", lambda _: is_surging)
-    monkeypatch.setattr(ServerLoads, "is_busy", is_busy)
     roles = election.world.hosts[1].program.placement
     for _ in range(round(ticket_rate * RATE_WINDOW_S / 2)):
         roles.select_lobby()

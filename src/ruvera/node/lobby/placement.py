@@ -47,8 +47,6 @@ LOAD_DECAY_FACTOR = 0.99
 # capacity matters more. See journal/decisions/local-clusters.md.
 LOCAL_TICKET_RATE = 70.0
 SURGE_LOCAL_TICKET_RATE = 19.0
-# Admission lowers a busy gateway's ticket rate, and relaying would lower its capacity further.
-BUSY_LOCAL_TICKET_RATE = 10.0
 SURGE_CLUSTER_RATE = 24.0
 MIN_SURGE_REGION_SIZE = 8
 LOCAL_EXIT_FACTOR = 0.65
@@ -87,10 +85,7 @@ class Placement:
         """Record a new ticket of this gateway, update `is_local`, and return the ticket's lobby."""
         runtime, workers = self._context.runtime, self._get_workers(self._own_region)
         self._tickets.record_event()
-        min_rate = LOCAL_TICKET_RATE
-        if self.is_surging():
-            is_busy = self._context.loads.is_busy
-            min_rate = BUSY_LOCAL_TICKET_RATE if is_busy else SURGE_LOCAL_TICKET_RATE
+        min_rate = SURGE_LOCAL_TICKET_RATE if self.is_surging() else LOCAL_TICKET_RATE
         min_rate *= LOCAL_EXIT_FACTOR if self.is_local else 1
         ticket_rate = self._tickets.get_rate()
         self._was_local = ticket_rate >= min_rate and runtime.server_index in workers
