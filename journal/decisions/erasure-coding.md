@@ -59,6 +59,36 @@ The timers cost the same at any rate, and include the holders' repair, which ran
 **Costs elsewhere.** Up to nine servers had no further copies, and now store fragments of twice the evidence. In light traffic each cluster is a segment, with one more ledger entry.
 A wiped server downloads all evidence instead of half. A mirror finds a copy on 5 servers instead of 98, so it now asks a batch's holders at once; that was not measured.
 
+### At 500,000 ballots a minute
+
+`python -m benchmarks.evidence_copies --ballots 6000 --rate 500000`, one run: 0.53 messages, 6.1 KB sent and 6.6 KB stored for a ballot, and a fragment after at most 4.4 s.
+The handlers took 0.14 ms a ballot, of which the checkers had 0.05. The timers took 0.88 s in 13 s, mostly without traffic, which would be under 0.02 ms at a steady rate.
+In profiles of 17 of 200 real machines, coding, fetching and repair together were 0.6 to 1.2% of a server's samples.
+
+So the design's 0.1 ms is missed by half, and its 2 KB hold only for the fragments: one copy goes to the encoder and four to the checkers.
+Six segments a second give each server 12 messages and at most six fsyncs a second, by count. Segments of twice the size would halve that, and gain under 1% of a ballot's cost. We left it.
+
+## Memory near a bare quorum
+
+A set is one subtotal of up to 4 MiB, and with a threshold of 2 its fragments are 100 times that. Encoding and decoding it took 1,221 MB, and 2.0 and 1.6 s.
+Both now run in stripes of 16 MiB, and take 54 MB, and 1.0 and 0.3 s. A signer keeps only the parts, and computes a requested fragment in 16 ms. A usual segment is one stripe, and costs the same as before.
+
+| Rejected | Why |
+| --- | --- |
+| Postponing such a set | It would have only its holders' copies when those are fewest. |
+| Fewer distinct fragments | Each would be a full copy, so up to 24 times the traffic. |
+| Keeping no fragments, so that each server encodes its own | Every server of the bare quorum would stall for a second. |
+| Our own field arithmetic for one fragment | The library yields the multiplication tables, as the encoding of all byte values. |
+
+## Replacements
+
+Once a subtotal had lost all copies and too many fragments, no wiped server could encode its segment again, so its neighbors lost their fragments disk by disk.
+A server that finds this now proposes each run of the rest as a new segment. The lost subtotal keeps the old one, since a silent server may return.
+
+- Deleting the old segment would call evidence lost, which no server may do.
+- Without a check, a malicious encoder could split a segment 256 times. So each checker first fails to fetch the subtotals on either side.
+- The entry has a flag. Otherwise the shorter of two racing proposals would count as a replacement.
+
 ## Wrong guesses
 
 - One procedure served new and old segments, and asked the signers first. A wiped server would have reached new segments only after all old ones,
@@ -68,7 +98,8 @@ A wiped server downloads all evidence instead of half. A mirror finds a copy on 
 ## Limits
 
 - A server that stops between the encoding and its fetch has no fragment until it returns. It counts as a lost disk meanwhile.
-- Once a subtotal has lost all copies and too many fragments, no wiped server can encode its segment again. Its neighbors then depend on their full copies.
+- Lost evidence keeps `ruvera_evidence_backlog_seconds` rising, and so its alert firing.
+- At a bare quorum, the largest set stalls its five signers for a second, mostly to hash 400 MB.
 - The threshold of a segment is never raised after the absent servers return.
 - Near a bare quorum the threshold is as low as 2, so segments shrink and may fall behind.
 - Each further faulty encoder in a row adds 6, 12, 24 and then 30 s.
@@ -84,5 +115,7 @@ These keep their faults:
 | `test_election_from_cast_to_verified_record`, `test_record_marks_no_evidence_as_lost_while_its_holders_time_out` | The fragments are unreadable too. With them the record verifies, as `test_record_verifies_without_any_full_copy` shows. |
 | `test_backup_whose_search_fails_in_a_partition_is_made_later`, `test_readiness_waits_while_live_holders_do_not_answer` | Their filter drops the messages of fragments too, which would otherwise supply the copy. |
 | `test_every_message_and_entry_type_is_forged` | It required that no entry of a type with several signatures is in the ledger, and failed on honest ones. Each must now be admissible. |
+
+`test_loss_of_all_copies_loses_evidence_only_before_the_encoding` asserts the loss that is possible in the first seconds.
 
 Two tests no longer switch the further copies off. None was deleted.

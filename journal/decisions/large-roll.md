@@ -62,4 +62,44 @@ polling of `/v1/status`. It excludes finding a quorum and that scan, which takes
 - A task of `verify` had 16 subtotals, which is up to 64 MiB with sets, and four tasks wait for each process. A task now ends at 1 MiB.
 - A trustee keeps evidence on disk. Its memory grows by a dictionary entry and a list for each member in a confirmed set.
 
-None of these was measured with 3,000,000 ballots.
+`python -m benchmarks.export_cost` has one real server, a roll of 10,000,000 and filler evidence. Single runs on one core of a busy machine; memory excludes mapped files.
+
+| Command | 300,000 ballots | 3,000,000 ballots |
+| --- | --- | --- |
+| `export`, sharing the core with its server | 57 s, 73 MB | 322 s, 84 MB |
+| `export --data` | 44 s, 89 MB | 132 s, 157 MB |
+| The main process of `verify`: roll, replay and digests | 34 s, 68 MB | 101 s, 112 MB |
+
+With real proofs, a roll of 300,000 and as many ballots (681404f), `verify` took 197 s of CPU time and 38 MB, and 21 MB in each worker. `certificate --site` took 211 s and 50 MB.
+By growth, 3,000,000 ballots take 33 minutes of CPU time, of which the 101 s above are serial.
+
+Memory still grows by about 400 bytes a cluster: the ledger's Merkle tree and the IDs of ended clusters, which the rules need. We left that.
+Rehashing the roll takes 25 to 35 s in each command. Hashing it level by level took 23 to 25 s, since each call of SHA-256 costs a microsecond; not kept.
+The profile of `export` is flat, at 1.2 ms a request on each side. Batches would help, but `verify` takes six times as long.
+
+## Up to `/readyz`
+
+`restart_cost` now gives the server its evidence and fragments, and waits for `/readyz`. It takes its peers for live, so the rejoin's round trips are still excluded.
+The scan of all subtotals and fragments took as long as the rest among 200 servers, and nine times as long among 8.
+
+| Option | Decision |
+| --- | --- |
+| A faster scan, with batched reads and all of the event loop | Not built. One of 8 servers would still read 2 GB. |
+| Test only that each key exists | Not built. It still decodes every entry, and finds no corruption either. |
+| A cursor that a trailing scan advances | Not built. It would cost each of 200 servers 25 µs a cluster. |
+| A cursor in the evidence table, which advances while nothing is missing or due | Chosen. A wiped or restored disk takes it along, and a recovery resets it. |
+
+A restarted server is thus ready with what a running one knows. It finds a corrupt row below the cursor only afterwards: the scan of the subtotals starts after 30 s, and reads 1,600 a second.
+
+| Servers; page cache | Without a cursor, s | With it, s | Slowest response with it, s |
+| --- | --- | --- | --- |
+| 200; warm | 8.5, 10.0, 10.5 | 5.0, 4.0, 4.2 | 0.056 |
+| 200; cold | 11.8, 8.8, 9.8 | 6.2, 4.8, 7.5 | 0.098 |
+| 8; warm | 37.7 | 5.5, 5.6, 5.3 | 0.082 |
+| 8; cold | 44.1 | **10.4**, 6.9, 6.2 | 0.085 |
+
+Memory was at most 279 MB. After an upgrade the snapshot is invalid, and the replay takes 3 to 6 s longer.
+
+## Snapshots
+
+On 200 machines, all servers wrote their 47 MB at the same ledger size, and disk writes rose fivefold at once. Each server now has its own offset within the interval. The gain was not measured here.

@@ -18,7 +18,7 @@ and nothing in the product said so. A majority of the servers' keys decrypts eve
 | Where is the endorsed root? | In the key directory, written once by the holder's command. The confirmation and the lock are one field, and the running trustee needs no write access. | In the data directory, which the guide lets a trustee lose. |
 | Uncounted deposits | The endorsement's signature covers them. | The locked root covers them: a recovery that repeats the close with the same total but another list would lose the result. |
 | Endorsements | A separate step. | A share as its own endorsement saves one entry and has the same bound, but then shares of two totals can exist, and the argument must cover their combinations. |
-| When is evidence verified? | After the close, with the verifier's worker processes. | During the vote: the result would come sooner in a large election, but the work competes with the checks of deposits. Not measured. |
+| When is evidence verified? | [During the vote](trustees-in-a-surge.md#verification-during-the-vote), in worker processes of a lower priority. | After the close, as at first: 3,000,000 ballots then delay the result by 33 minutes of CPU time. |
 | A recovery dropped entries of the trustee's mirror | The holder sees their number, and decides. | Refusing: an honest recovery while two trustees are unreachable would lose the result. Silence: all servers can sign a recovery to shrink the total. |
 | Lost evidence | No result. | An override by the holder: a subtotal without evidence may be a multiple of one ballot. |
 
