@@ -15,6 +15,10 @@ MAX_PAUSE_S = 3600
 LIVE_SLACK_S = 5
 
 
+def list_runs_without_tick(indexes, stop):
+    return [range(a + 1, b) for a, b in pairwise([-1, *sorted(indexes), stop]) if b > a + 1]
+
+
 def check_voting_ticks(history, record):
     """An interval has a tick only if the ledger had a quorum, and always if it saved a ballot."""
     opens_at_s, indexes, uncertain_indexes = record.manifest["opens_at_s"], set(), set()
@@ -34,11 +38,7 @@ def check_voting_ticks(history, record):
         if all(abs(time_s - middle_s) > INTERVAL_S / 2 + LIVE_SLACK_S for time_s in times_s):
             yield f"no server ran in interval {index}, which has a tick"
     stop = max(indexes | uncertain_indexes, default=-1) + 1
-    ends_s = [entry.fields[1] / 1000 for entry in record.list_accepted("grace_end_bounded")]
-    if ends_s and stop < (end_index := int(ends_s[0] - opens_at_s) // INTERVAL_S):
-        stop = end_index
-        uncertain_indexes.add(end_index - 1)
-    runs = [range(a + 1, b) for a, b in pairwise([-1, *sorted(indexes), stop]) if b > a + 1]
+    runs = list_runs_without_tick(indexes, stop)
     uncertain_runs = [run for run in runs if uncertain_indexes.intersection(run)]
     possible_indexes = indexes.union(*uncertain_runs)
     for cast in history.casts:
@@ -47,9 +47,13 @@ def check_voting_ticks(history, record):
             is_after_uncertain_tick = last >= stop and stop - 1 not in indexes and uncertain_runs
             if possible_indexes.isdisjoint(range(first, last + 1)) and not is_after_uncertain_tick:
                 yield f"the ballot of voter {cast.voter_index} was cast and saved in an outage"
+    ends_s = [entry.fields[1] / 1000 for entry in record.list_accepted("grace_end_bounded")]
+    if ends_s and stop < (end_index := int(ends_s[0] - opens_at_s) // INTERVAL_S):
+        stop = end_index
+        uncertain_indexes.add(end_index - 1)
     expected_outages = [
-        (start_s, opens_at_s + run.stop * INTERVAL_S, run in uncertain_runs)
-        for run in runs
+        (start_s, opens_at_s + run.stop * INTERVAL_S, not uncertain_indexes.isdisjoint(run))
+        for run in list_runs_without_tick(indexes, stop)
         if (start_s := opens_at_s + run.start * INTERVAL_S) < min(ends_s, default=inf)
     ]
     outages = [
