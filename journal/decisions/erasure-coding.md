@@ -119,3 +119,6 @@ These keep their faults:
 `test_loss_of_all_copies_loses_evidence_only_before_the_encoding` asserts the loss that is possible in the first seconds.
 
 Two tests no longer switch the further copies off. None was deleted.
+
+`test_server_is_not_ready_while_its_source_answers_too_late_to_be_live` now also drops its source's evidence. After a change of timing, a third server had obtained the copy, so the holder was rightly ready.
+Its assertions are unchanged, and it fails if a server that answers pings counts as down.

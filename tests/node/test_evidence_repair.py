@@ -259,6 +259,10 @@ def test_server_is_not_ready_while_its_source_answers_too_late_to_be_live(electi
     source, holder = delete_other_copies(election, entry)
     world, end_s = election.world, election.world.now_s + 2 * REPAIR_TIME_S
     source.uplink_bytes_per_s, source.uplink_free_s = 10**9, world.now_s + 10
+    # Only its pongs arrive. A late copy could reach a later search, which rightly accepts it.
+    world.message_filters.append(
+        lambda sender, _, item: sender != source.index or not isinstance(item, EvidenceResponse)
+    )
     holder.crash()
     holder.start()
     repair = holder.program.evidence_repair
