@@ -85,7 +85,7 @@ def test_an_old_reserve_is_replaced(election):
     ("has_fallback", "has_cluster", "expected_count"),
     [(True, False, 10), (False, False, 0), (True, True, 0)],
 )
-def test_a_reserve_is_replaced_after_30_s_only_if_a_fallback_waits_and_no_cluster_has_opened(
+def test_a_reserve_is_replaced_after_30_s_only_if_a_depositor_has_left_and_no_cluster_has_opened(
     election, has_fallback, has_cluster, expected_count
 ):
     requests = record_messages(election, RequestExclusiveDeposit)

@@ -15,8 +15,8 @@ from ruvera.node.lobby.messages import RequestExclusiveDeposit, Ticket
 
 # The other half of a cast's deadline is for ten more casts and their set.
 TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
-# While a fallback waits and no cluster has opened for this long, the next casts will probably end
-# in a set anyway. See journal/decisions/reserve-turnover.md.
+# If a fallback's member has left and no cluster has opened for this long, the next casts will
+# probably end in a set anyway. See journal/decisions/reserve-turnover.md.
 SLOW_TRAFFIC_TURNOVER_AGE_S = 30.0
 # The last reserve waits for the end of the grace, so it must consist of the last casts.
 CLOSING_TURNOVER_AGE_S = 15.0
@@ -44,14 +44,19 @@ class ExclusiveRequests:
         """Return whether this lobby awaits the deposit of `voter_index`."""
         return voter_index in self._expiry_times_s
 
-    def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
-        """Request a deposit for the new, verified `ticket`, and return whether it did."""
+    def request_if_needed(self, ticket: Ticket, is_slow: bool, waiting_count: int) -> bool:
+        """Request a deposit for the new, verified `ticket`, and return whether it did.
+
+        `waiting_count` is the number of other tickets in the lobby.
+        """
         runtime, deposits = self._context.runtime, self._context.state.deposits
         is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
         self._remove_finished_requests()
-        extra_count = SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._is_set_due()
+        extra_count = (
+            SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._is_set_due(waiting_count)
+        )
         missing_count = deposits.reserve_size - deposits.pending.exclusive_count
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
@@ -73,7 +78,7 @@ class ExclusiveRequests:
             samples.popleft()
         self._remove_finished_requests()
 
-    def _is_set_due(self) -> bool:
+    def _is_set_due(self, waiting_count: int) -> bool:
         pending = self._context.state.deposits.pending
         oldest = next(pending.iterate_deposits(), None)
         if oldest is None:
@@ -87,7 +92,7 @@ class ExclusiveRequests:
             return age_s >= CLOSING_TURNOVER_AGE_S
         return age_s >= TURNOVER_AGE_S or (
             min(age_s, now_s - self._last_cluster_s) >= SLOW_TRAFFIC_TURNOVER_AGE_S
-            and pending.fallback_count > 0
+            and pending.fallback_count > waiting_count
         )
 
     def _remove_finished_requests(self) -> None:
