@@ -54,6 +54,10 @@ PROBE_INTERVAL_S = 0.25
 BATCH_INTERVAL_S = 0.05
 # A round waits this long after the previous one for that one's certificate.
 CERTIFICATE_WAIT_S = 0.2
+# A large round takes longer. If the next one leaves without its certificate, all later ones do too,
+# and a commit takes twice as many. The followers' lease grows faster than this wait.
+CERTIFICATE_WAIT_PER_ENTRY_S = 0.0025
+MAX_CERTIFICATE_WAIT_S = 0.6
 # All servers acknowledge a round at this interval. Only the fastest acknowledge those in between.
 FULL_ROUND_INTERVAL_S = 0.25
 # Followers may acknowledge heartbeats and yet withhold their signatures.
@@ -105,6 +109,7 @@ class Leader:
         self._next_full_round_s = -inf
         self._certificate_deadline_s = self._round_timer_s = inf
         self._round_duration_s = 0.0
+        self._certificate_wait_s = CERTIFICATE_WAIT_S
         # From the start of a round until this server's own log holds it.
         self._is_round_starting = False
         self._is_stopped = False
@@ -288,7 +293,7 @@ class Leader:
         has_new_certificate = self._certificate is not self._announced_certificate
         if self._is_round_starting or not (has_new_certificate or self._queue.has_batch):
             return inf
-        due_s = self._last_round_s + CERTIFICATE_WAIT_S if self._rounds else -inf
+        due_s = self._last_round_s + self._certificate_wait_s if self._rounds else -inf
         due_s = max(due_s, self._pacer.next_round_s)
         # A certificate waits for the next batch only if its own round would delay that batch.
         batch_delay_s = self._next_batch_s - self._context.clock.get_time_s()
@@ -313,6 +318,8 @@ class Leader:
         payloads = self._queue.take_batch() if now_s >= self._next_batch_s else ()
         if payloads:
             self._next_batch_s = now_s + BATCH_INTERVAL_S
+        wait_s = CERTIFICATE_WAIT_S + CERTIFICATE_WAIT_PER_ENTRY_S * len(payloads)
+        self._certificate_wait_s = min(wait_s, MAX_CERTIFICATE_WAIT_S)
         self._pacer.record_round(now_s)
         self._last_round_s, self._round_timer_s, self._is_round_starting = now_s, inf, True
         self.endorsements.request_endorsements(self._certificate, payloads, self._send_round)

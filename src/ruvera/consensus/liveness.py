@@ -139,11 +139,20 @@ class FailureDetector:
         return tuple(sorted(servers, key=self._lag_s.__getitem__)[signer_count:])
 
     def list_endorser_candidates(self, silent_servers: Collection[int]) -> list[int]:
-        """Return the live peers that acknowledge, in ascending order of their delay."""
-        context = self._context
+        """Return the live peers that acknowledge: first those of this region with a low load.
+
+        Under load, a delay mostly shows how busy the server's last relays were.
+        """
+        context, lags_s = self._context, self._lag_s
+        region = context.get_region(context.server_index)
+
+        def compute_rank(server: int) -> tuple[bool, bool, float, float]:
+            is_remote, lag_s = context.get_region(server) != region, lags_s[server]
+            return lag_s >= CONGESTED_LAG_S, is_remote, context.get_load(server), lag_s
+
         excluded = {*silent_servers, context.server_index}
         servers = [server for server in context.live_servers if server not in excluded]
-        return sorted(servers, key=self._lag_s.__getitem__)
+        return sorted(servers, key=compute_rank)
 
     def list_silent_servers(self, now_s: float, round_duration_s: float) -> list[int]:
         """Return the peers whose acknowledgement is overdue, given the last round's duration."""
