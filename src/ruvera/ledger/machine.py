@@ -135,9 +135,10 @@ class ElectionMachine(EntryPublisher):
 
         It has its own copy of the state, so another thread can run it while entries commit.
         """
-        if self._codec is None:
+        if (codec := self._codec) is None:
             return lambda _write: None
-        return partial(self._codec.write_state, self.committed.create_copy(), root)
+        finish_copy = self.committed.start_copy()
+        return lambda write: codec.write_state(finish_copy(), root, write)
 
     def load_snapshot(
         self, snapshot: memoryview

@@ -1,7 +1,7 @@
 """The election state after a prefix of the ledger."""
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from copy import copy
 from enum import Enum
 from typing import NamedTuple
@@ -56,7 +56,6 @@ _MUTABLE_TYPES = (
     SegmentTable,
     TrusteeKeyState,
     TurnoutHistogram,
-    VoterTable,
 )
 
 
@@ -363,9 +362,21 @@ class ElectionState:
         return sorted([*self.other_indexes, *(index for index in indexes if index is not None)])
 
     def create_copy(self) -> "ElectionState":
-        """Return an independent copy. Containers hold immutable values, so one level suffices."""
-        result = copy(self)
+        """Return an independent copy."""
+        return self.start_copy()()
+
+    def start_copy(self) -> Callable[[], "ElectionState"]:
+        """Return a function that returns a copy of the present state, later and on any thread.
+
+        Only the voter table waits for it. Containers hold immutable values, so one level suffices.
+        """
+        result, copy_voters = copy(self), self.voters.start_copy()
         for name, value in vars(self).items():
             if isinstance(value, _MUTABLE_TYPES):
                 setattr(result, name, copy(value))
-        return result
+
+        def finish_copy() -> ElectionState:
+            result.voters = copy_voters()
+            return result
+
+        return finish_copy
