@@ -88,6 +88,9 @@ The skipped signatures give yes/no's: one for each attester, and one or two for 
 **Reference.** The two folds of 52 ciphertext halves are now 62% of a batch's profile, all inside libsecp256k1. No binding that we know exports its multi-scalar multiplication.
 **Yes/no.** Four multiplications, five sums and 1.6 signatures take 300 µs of an attester's profile inside the libraries. No function of ours has over 35 µs.
 
+On 200 machines at 130,000 a minute, with the batch and the skipped signatures, a profile of 17 servers gives drafts 9.6% of the process's time, the gateways' proofs 1.9%, join attestations 1.5% and completions 1.1%.
+Those and the coordinator's and holders' other handlers take 21%: 4.5 of 21.2 ms, beside 15.2 ms outside the process. Each yes/no option below is thus under 1% of a ballot.
+
 None of these was built. The figures are computed from the primitives above.
 
 | Option | Estimate | Why not |
@@ -100,5 +103,6 @@ None of these was built. The figures are computed from the primitives above.
 | Tables with 16-bit windows | 50 µs of 290 | 192 MB and 9 s for each process. |
 | A confirmation stands for its signer's deal signature | 0.6 signatures for each attester: 0.15 ms of a ballot | A successor needs all deal signatures in the draft, so the record would hold signatures that nobody checks. |
 | Skip the deal signatures | 0.25 ms | Without them, `t` malicious members could count an earlier join of a voter. |
+| Three of five holders defer the draft's fsync to the completion | 0.2 ms | A successor would have two durable drafts instead of five. |
 | `P` and `T1` uncompressed | 11 µs | 8% more evidence. |
 | A gateway batches joins | Nothing for yes/no; 27% for the reference ballot in batches of 8 (measured) | At the goal a gateway sees under two reference joins a second. |
