@@ -83,6 +83,16 @@ The skipped signatures give yes/no's: one for each attester, and one or two for 
 
 `ruvera verify` of 1,500 reference ballots, start-up included, with old and new on one core at the same time: 15.2, 11.5 and 9.8 ms a ballot before, and 7.0, 6.1 and 4.7 ms after.
 
+Eight server processes and their devices on four cores, 1,200 voters at 800 a minute, alternately. Every count was exact.
+
+| | Reference, before | After | 0.5.0, yes/no |
+| --- | --- | --- | --- |
+| Server CPU for a ballot, ms | 162, 217 | 88.5, 87.5 | 42.2, 36.4 |
+| Median latency, s | 2.9, 32.7 | 1.7, 1.6 | 2.6, 2.5 |
+
+The second old run was overloaded. At this rate, idle servers and the building of tables dominate, so the ratio of 2.1 to 2.4 to 0.5.0 flatters, and **the target of 6.5 is unmeasured at a high rate**.
+At 1,800 a minute, the four cores were overloaded with either version.
+
 ## What stands in the way
 
 **Reference.** The two folds of 52 ciphertext halves are now 62% of a batch's profile, all inside libsecp256k1. No binding that we know exports its multi-scalar multiplication.

@@ -55,7 +55,7 @@ nobody at 6 to 35 casts a minute. Manifest version 4 has required trustees since
 | `absent_voters` | Kept, without a count in the ledger | A device that it names changes its gateway. |
 | Rosters on disk | Deleted | A crash of all servers now exposes the members of a partly sent roster, and a set counts them. It saves an fsync before each roster; not measured. |
 | The standby's copy of the opening | Deleted | The opening needs attestations, so it does not exist when the standby gets the roster. |
-| Standby, claims, roster cache, ticket lock, decline | Kept | No benchmark of a lost region has shown that they can go. |
+| Standby, claims, roster cache, ticket lock, decline | Kept | Without any of them, [stalling servers exposed voters](failover-mechanisms.md). |
 
 A remainder of 10 or 11 voters now deposits, although it could form a set. That was the most common reason for which a [ported test](../reviews/old-lobby-tests.md) failed.
 A roster of ten survives no dropout, so the limit stays at 12.
