@@ -26,7 +26,7 @@ from ruvera.protocol.evidence import PriorChecks, verify_draft_proofs
 from ruvera.protocol.join import verify_header, verify_sealed_ballot
 from ruvera.protocol.roster import build_roster, find_join_key
 from ruvera.serialization import encode
-from tests.support.clusters import attach_permits, create_receipt, create_welcome
+from tests.support.clusters import attach_permits, create_receipt, create_welcome, sign_reserve
 from tests.support.elections import ELECTION_ID, create_test_election
 from tests.support.ledgers import LedgerBuilder
 from tests.support.questions import BALLOTS, generate_answers
@@ -82,7 +82,9 @@ class MeasuredCluster:
             call("join attester", verify_header, manifest, join.header, voter_key)
         coordinate = partial(call, "coordinator")
         deals = coordinate(DealCollector, manifest, nonce, joins)
-        roster = coordinate(build_roster, electorate, nonce, deals.headers)
+        roster = coordinate(
+            build_roster, electorate, nonce, deals.headers, sign_reserve(ledger.election)
+        )
         for position, device in members.items():
             coordinate(deals.add_deal, position, self._deliver_frame(device, roster))
         draft = coordinate(deals.build_draft, tuple(members))
