@@ -66,3 +66,5 @@ Both counts were exact. In run B every connected voter had a receipt.
   17,558 connected voters who had cast in time were told "closed", since they were still queued at the end of the grace.
 - Huge pages (`PYTHONMALLOC=malloc`, `glibc.malloc.hugetlb=1`) on every second server of run B gained nothing: 11.1 s of CPU against 10.8.
 - The sampler read the wrong network interface in these runs, so they have no packet counts. One server, read by hand at 150,000 a minute, had 1,180 packets a second.
+
+**The second question.** Do the assignment by load, the cheaper verification and the fewer packets remove the collapse, and what limits the system then?

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -109,7 +110,7 @@ def test_simulated_link_charges_three_round_trips(hello):
         server_connection.send.side_effect = lambda _: answers.put_nowait(REFUSAL)
         server_connection.receive = answers.get
         link = DeviceLink(1.0, None, AsyncMock(return_value=server_connection))
-        connection = await link.connect(None)
+        connection = await link.connect(SimpleNamespace(name="server-0"))
         await connection.send(hello)
         reply = await connection.receive()
         await connection.close()

@@ -1,6 +1,7 @@
 """Dropout and frame order on a simulated link."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -15,7 +16,7 @@ RECEIVED_FRAMES = [
 
 
 async def exchange_frames(link: DeviceLink) -> None:
-    connection = await link.connect(None)
+    connection = await link.connect(SimpleNamespace(name="server-0"))
     try:
         for frame in SENT_FRAMES:
             await connection.send(frame)
