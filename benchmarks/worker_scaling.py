@@ -24,7 +24,7 @@ from ruvera.simulator.simulation import Simulation
 
 WINDOW_START_S = 6
 WINDOW_END_S = int(os.environ.get("WINDOW_END_S", "18"))
-WINDOW_S = 12
+WINDOW_S = int(os.environ.get("WINDOW_S", "12"))
 SAMPLE_INTERVAL_S = 3
 PINNED_CORE_COUNT = int(os.environ.get("PINNED_CORE_COUNT", "0"))
 CORES = sorted(os.sched_getaffinity(0))
