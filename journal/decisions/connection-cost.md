@@ -74,3 +74,35 @@ Side by side on a shared machine, with P-256: five servers, `ruvera trace --step
 
 That is 4% on a server and 6% on a device, with a newer OpenSSL included. The 8% of [ballot-cpu.md](ballot-cpu.md) was against
 the development environment's build, which the fleet never ran.
+
+## The server's side in 0.6.0
+
+On 200 one-core servers every packet cost 0.14 ms in a tunnel, writes to devices had 10% of the samples, and handshakes 4.5%.
+`benchmarks.connection_cost` runs a cast's connection without its logic. Both variants of a row shared one core at the same time, with 130
+connections a second each, on a busy machine. Caches are cold at that rate, so only figures within a row compare.
+
+| Variant | Without it, us | With it, us | Packets | Decision |
+| --- | --- | --- | --- | --- |
+| picows gets no socket or logger, and the upgrade's response shares the first frame's TLS record | 2,449, 2,509, 2,812 | 2,372, 2,456, 2,614 | 23 to 21 | Kept: 4%, and nine system calls. |
+| aiofastnet's direct OpenSSL engine | 2,624, 2,689, 2,710 | 2,398, 2,450, 2,684 | The same | Dropped: 7%, but it crashes with a browser certificate. |
+| No timer for the request or the close | 2,687, 2,695, 3,384 | 2,736, 2,745, 3,357 | The same | Dropped: no gain. |
+| The floor: a bare `ssl` socket that parses no frame, and has no limit or admission | 2,630, 2,724, 2,883 | 1,549, 1,625, 1,733 | The same | A prototype only. |
+
+**Wrong guess.** We expected 20% from the socket options, timers and Python objects. By `perf`, OpenSSL has 34%, the interpreter 34%, the kernel 11% and
+libc 10%, and no function of ours has over 4%. The connection is at 1.6 times its floor. Closing that gap means our own TLS transport and WebSocket
+parser, for less than 1 ms of a ballot's 28 on the fleet. Session tickets were already off, and the servers' own certificates use P-256.
+
+picows sets `TCP_QUICKACK` at each upgrade, on both ends, which undid our delayed acknowledgements.
+
+### Packets again
+
+Means of about 1,180 open connections in `tcpdump` on loopback, with one server at 6,000 casts a minute:
+
+| | Packets | With data | SYN and reset | Bare acknowledgements of the server | Of the device |
+| --- | --- | --- | --- | --- | --- |
+| After the first row above | 30.7 | 15.2 | 3 | 4.7 | 7.9 |
+| The Python device delays acknowledgements before it connects, and again after each frame | 28.6 | 15.2 | 3 | 4.7 | 5.8 |
+
+The second row gains a browser nothing. **What stands in the way:** Linux holds an acknowledgement for about 40 ms, no socket option lengthens that, and most steps of a
+cluster take longer. The simulator adds the device's share by delaying replies inside the device. It also separates the TLS Finished from the upgrade
+request, which costs the server two acknowledgements that a real device does not cause. So each further frame costs two packets, and only fewer frames save more.

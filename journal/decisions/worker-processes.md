@@ -13,10 +13,10 @@ A server used one core, and about half of its time went to proofs and signatures
 | Threads, since cffi releases the GIL | Wall time of a verification with one thread, and with three. Yes/no: 0.24, 0.34, 0.26 ms and 0.68, 0.67, 0.63. Reference: 11.5, 13.6, 12.5 and 11.7, 11.2, 15.5. | Rejected: the calls are too short, so threads mostly pass the GIL. |
 | `ProcessPoolExecutor` | Not measured. It adds two threads that contend for the GIL, one crash fails every job, and it cannot end one hung worker. | Rejected. |
 | `subprocess`, asyncio streams and `pickle` | Below. | **Chosen.** |
-| TLS and WebSockets behind `SO_REUSEPORT` | A prototype with four processes shared connections evenly, at 1.86 against 1.68 ms. The model gave 2.8 times with it. | **Not built.** |
+| TLS and WebSockets behind `SO_REUSEPORT` | A prototype with four processes shared connections evenly, at 1.86 against 1.68 ms. The model gave 2.8 times with it. | Built later with passed descriptors: [tls-workers.md](tls-workers.md). |
 
-TLS stays in the main process because the handshake throttle, the descriptor limit and eviction read the gateway's queue directly. A worker that held
-connections would also see encrypted shares and the TLS key, and its crash would disconnect voters. Now a worker sees only public data.
+TLS first stayed in the main process because the handshake throttle, the descriptor limit and eviction read the gateway's queue directly. A worker that held
+connections would also see encrypted shares and the TLS key, and its crash would disconnect voters. A job worker sees only public data.
 
 ## Design
 

@@ -39,6 +39,13 @@ async def wait_for_disconnect(reader, writer):
     writer.transport.abort()
 
 
+def is_running(process_id):
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 class Response(NamedTuple):
     status: int
     headers: dict

@@ -4,6 +4,9 @@ import asyncio
 import os
 import signal
 import ssl
+import subprocess
+import sys
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -23,7 +26,7 @@ from tests.server.device_connections import (
     send_client_hello,
     start_with_tls_worker,
 )
-from tests.server.support import wait_for_disconnect, wait_until
+from tests.server.support import is_running, wait_for_disconnect, wait_until
 from tests.support.elections import HOST
 
 NAME = "server-0.tally.test"
@@ -192,6 +195,43 @@ async def test_stopped_server_leaves_no_worker(deployment, server):
     assert not Path(f"/proc/{server.process_ids[0]}").exists()
     with pytest.raises(ConnectionError):
         await connection.receive()
+
+
+async def test_stall_of_the_server_ends_no_worker_and_loses_no_frame(deployment, server, sessions):
+    connection, session = await open_device(deployment, server)
+    await connection.send(b"during the stall")
+    time.sleep((worker_supervisor.MAX_SILENT_CHECK_COUNT + 2) * worker_supervisor.CHECK_INTERVAL_S)
+    await wait_until(lambda: session.frames == [b"open", b"during the stall"])
+    session.connection.send(b"reply")
+    assert await connection.receive() == b"reply"
+    await connection.close()
+
+
+PARENT_SCRIPT = """
+import asyncio, os, sys
+from ruvera.server.tls_worker_messages import TlsWorkerSettings
+from ruvera.server.tls_worker_pool import TlsWorkerPool
+
+async def main():
+    settings = TlsWorkerSettings("test", "info", b"", os.fsencode(sys.argv[1]), None, "", 9, 9, 99)
+    pool = TlsWorkerPool(settings, 1)
+    pool.start_workers(None, None)
+    while not pool.ready_count:
+        await asyncio.sleep(0.01)
+    print(open(f"/proc/self/task/{os.getpid()}/children").read(), flush=True)
+    await asyncio.sleep(60)
+
+asyncio.run(main())
+"""
+
+
+async def test_paused_worker_ends_with_its_killed_server(deployment):
+    command = [sys.executable, "-c", PARENT_SCRIPT, deployment.options[0].key_directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as parent:
+        process_id = int(parent.stdout.readline())
+        os.kill(process_id, signal.SIGSTOP)
+        parent.kill()
+    await wait_until(lambda: not is_running(process_id))
 
 
 @pytest.mark.parametrize("chunk_size", [1, 3, 7, 1000])

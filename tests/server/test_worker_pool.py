@@ -9,7 +9,6 @@ import sys
 import time
 from contextlib import asynccontextmanager
 from functools import partial, wraps
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -21,6 +20,7 @@ from ruvera.errors import VerificationError
 from ruvera.server import worker_pool, worker_supervisor
 from ruvera.server.job_encoding import encode_frame
 from ruvera.server.worker_pool import WorkerPool, compute_default_worker_count
+from tests.server.support import is_running
 from tests.support.elections import create_test_election
 
 MANIFEST = create_test_election(1, 10).manifest
@@ -52,13 +52,6 @@ def submit_job(pool, job):
     future = asyncio.get_running_loop().create_future()
     pool.submit_job(job, future.set_result)
     return future
-
-
-def is_running(process_id):
-    try:
-        return Path(f"/proc/{process_id}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 @pytest.mark.parametrize("worker_count", [0, 2])
