@@ -11,7 +11,7 @@ A device's connection is about 40% of one server's time, and needs none of its s
 | --- | --- | --- |
 | `SO_REUSEPORT` | The handshake throttle would need the gateway's queue in every process. The kernel would keep giving a paused worker its share, readers included. | Not built. |
 | **The main process accepts and admits, and passes the descriptor** | About 3% of the main process. Admission is unchanged, and readers and trustees stay there. | **Chosen.** |
-| Connections in the job workers | One draft would delay heartbeats, and a job that ends its worker would disconnect voters. | Not built. TLS workers are further processes, of about 50 MB. |
+| Connections in the job workers | One draft would delay heartbeats, and a job that ends its worker would disconnect voters. | Not built. TLS workers are further processes, of about 60 MB. |
 | Signatures of joins and deals verified in the TLS worker | Up to 11% of the main process. But the process that parses the network's bytes would authenticate voters. | Not built. |
 | Jobs written once in each loop iteration, and workers under `SCHED_BATCH` | Ballots a second on four cores, without and with: 113 and 100, 108 and 92, 92 and 97. | Built and dropped. |
 | `SCHED_BATCH` alone, on two cores | 63 and 67, 65 and 60. | Dropped. |
@@ -29,7 +29,7 @@ A device's connection is about 40% of one server's time, and needs none of its s
 - A worker that cannot load the certificate's files exits, and the main process serves with the certificate that it has.
 
 **What it costs.** A worker holds the TLS keys, and sees encrypted shares. Its failure disconnects its devices, which is the loss of a gateway for them and can expose a seated one.
-The server's total CPU time for a ballot rises by 10 to 45% under overload, and by about 40% below it, because each frame wakes two processes.
+The server's total CPU time for a ballot rises by up to 45% under overload, and by about 40% below it, because each frame wakes two processes.
 
 ## Measurements
 
