@@ -32,21 +32,27 @@ A lower age shortens both, since the root's request comes at once and a gateway'
 
 ## Two ages (seed 2)
 
-The second rule asks after 30 s if a fallback waits and no cluster has opened for 30 s.
+The second rule asks after 30 s if no cluster has opened for 30 s, and more fallbacks are pending than tickets wait at the root. A depositor has then left, and only a set can count it.
 
 | Casts a minute | Rule | Stay p50 / p99, s | Receipt p50 / p99, s | In peer clusters |
 | --- | --- | --- | --- | --- |
 | 6 | 150 s | 0.46 / 3.2 | 179 / 299 | 0 |
-| | **And 30 s** | 0.42 / 2.4 | 153 / 269 | 0 |
+| | And 30 s with any fallback | 0.42 / 2.4 | 153 / 269 | 0 |
+| | **And 30 s once one has left** | 0.45 / 2.6 | 173 / 296 | 0 |
 | 20 | 150 s | 2.29 / 3.1 | 69 / 184 | 10% |
-| | **And 30 s** | 0.41 / 2.7 | 51 / 98 | 0 |
+| | And 30 s with any fallback | 0.41 / 2.7 | 51 / 98 | 0 |
+| | **And 30 s once one has left** | 0.75 / 3.0 | 57 / 121 | 0 |
 | 60 | 150 s | 2.33 / 3.3 | 11.2 / 164 | 59% |
-| | **And 30 s** | 2.32 / 3.3 | 11.6 / 163 | 57% |
+| | And 30 s with any fallback | 2.32 / 3.3 | 11.6 / 163 | 57% |
+| | **And 30 s once one has left** | 2.32 / 3.3 | 11.4 / 165 | 59% |
+
+**Failure.** The rule with any fallback (0501cae7) made a twelfth member deposit although eleven connected ones waited for a roster.
+`test_a_fallback_depositor_keeps_its_ticket` found that. The chosen rule gives up most of the gain at 6 casts a minute for those members.
 
 ## Choice
 
 Two ages. One age of 30 s would move about 29,000 ballots a day into sets (computed), which is most of the 2% that a day may have. Slow traffic loses its few
-peer clusters instead. Without the condition of a waiting fallback, any pause of 30 s would turn the first ten members of the next burst into depositors.
+peer clusters instead. Without any condition on the fallbacks, each pause of 30 s would turn the first ten members of the next burst into depositors.
 
 ## The reserve at peak
 
