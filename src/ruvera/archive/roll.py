@@ -3,6 +3,7 @@
 import io
 import mmap
 import struct
+from collections.abc import Collection
 from functools import cached_property
 from math import ceil
 
@@ -32,7 +33,8 @@ class ArchivedRoll(Roll):
     def verify_content(self, manifest: Manifest) -> None:
         """Raise VerificationError unless this is the intact roll of `manifest`."""
         block_indexes = range(ceil(self.size / 2**_BLOCK_HEIGHT))
-        block_roots = (self._get_subtree_root(_BLOCK_HEIGHT, index) for index in block_indexes)
+        get_root = self._key_tree.get_subtree_root
+        block_roots = (get_root(_BLOCK_HEIGHT, index, self.size) for index in block_indexes)
         tree, levels = MerkleTree(block_roots, self._hash_size), io.BytesIO()
         tree.write_levels(levels)
         if self.size != manifest.roll_size or tree.get_root(tree.size) != manifest.roll_root:
@@ -40,10 +42,13 @@ class ArchivedRoll(Roll):
         if levels.getbuffer() != self.data[self._levels_offset :]:
             raise VerificationError(f"{ROLL_FILE} has a Merkle tree that does not match its keys")
 
+    def prove_members(self, voter_indexes: Collection[int]) -> bytes:
+        """Return one multiproof for the keys of `voter_indexes`, or raise VerificationError."""
+        for voter_index in voter_indexes:
+            self._check_index(voter_index)
+        return self._key_tree.prove_leaves(voter_indexes, self.size)
+
     @cached_property
     def _key_tree(self) -> MerkleTree:
         keys = map(self.get_public_key, range(self.size))
         return MerkleTree((hash_leaf(key, self._hash_size) for key in keys), self._hash_size)
-
-    def _get_subtree_root(self, height: int, node_index: int) -> bytes:
-        return self._key_tree.get_subtree_root(height, node_index, self.size)
