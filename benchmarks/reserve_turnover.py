@@ -1,4 +1,4 @@
-"""The stay and the time to a receipt for several ages of the reserve's turnover, in virtual time.
+"""The stay and the time to a receipt for several values of TURNOVER_AGE_S, in virtual time.
 
 Members leave 3 to 60 s after their cast, so a receipt's time is that of its subtotal's commit.
 Traffic continues for CAST_DEADLINE_S after the last measured cast. Every run checks the count.
@@ -10,7 +10,6 @@ import asyncio
 import json
 from concurrent.futures import ProcessPoolExecutor
 from itertools import product
-from math import inf
 from random import Random
 
 import click
@@ -27,13 +26,10 @@ SERVER_COUNT = 5
 PROFILE = TrafficProfile(leave_share=1, repeat_share=0, dropout_share=0)
 
 
-def replay_traffic(
-    rate: float, age_s: float, slow_age_s: float, seed: int, duration_s: float
-) -> dict[str, object]:
+def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> dict[str, object]:
     """Return the figures of the casts in the first `duration_s`, at `rate` casts a minute."""
     memoize_verification()
     exclusive_requests.TURNOVER_AGE_S = age_s
-    exclusive_requests.SLOW_TRAFFIC_TURNOVER_AGE_S = slow_age_s
     rng, end_s = Random(seed), duration_s + CAST_DEADLINE_S
     rows = generate_trace([RateStep(round(rate * end_s / 60), end_s)], PROFILE, rng)
     devices = [TimedDevice(row) for row in rows]
@@ -61,7 +57,6 @@ def replay_traffic(
     return {
         "rate": rate,
         "age_s": age_s,
-        "slow_age_s": slow_age_s,
         "seed": seed,
         "casts": len(measured),
         "stay_s": compute_percentiles_s(stays_s, 50, 99),
@@ -72,20 +67,18 @@ def replay_traffic(
 
 @click.command(help=__doc__)
 @click.option("--rate", "rates", multiple=True, required=True, type=float, help="Casts a minute.")
-@click.option("--age-s", "ages_s", multiple=True, default=[150], type=float)
-@click.option("--slow-age-s", "slow_ages_s", multiple=True, default=[30, inf], type=float)
+@click.option("--age-s", "ages_s", multiple=True, default=[30, 75, 150, 240], type=float)
 @click.option("--seed", "seeds", multiple=True, default=[1], type=int)
 @click.option("--duration-s", default=600.0, show_default=True)
 @click.option("--processes", "process_count", default=4, show_default=True)
 def main(
     rates: tuple[float, ...],
     ages_s: tuple[float, ...],
-    slow_ages_s: tuple[float, ...],
     seeds: tuple[int, ...],
     duration_s: float,
     process_count: int,
 ) -> None:
-    runs = product(rates, ages_s, slow_ages_s, seeds, [duration_s])
+    runs = product(rates, ages_s, seeds, [duration_s])
     with ProcessPoolExecutor(process_count, max_tasks_per_child=1) as pool:
         for summary in pool.map(replay_traffic, *zip(*runs, strict=True)):
             click.echo(json.dumps(summary))

@@ -46,7 +46,7 @@ the cheaper device. These runs closed during the overload. Every count was exact
 
 ## In small regions again
 
-The [machines](../measurements/) showed that a packet costs 0.14 ms on each server that sends or receives it, and the standing cluster's lobbies hold no reserve.
+The [machines](../measurements/where-the-time-goes.md) showed that a packet costs 0.14 ms on each server that sends or receives it, and the standing cluster's lobbies hold no reserve.
 So the limit of three servers is gone, and any gateway is local from 70 tickets a second.
 
 On real processes, 8 servers shared four cores with their devices, and 110 casts a second went to the two gateways of one region, with the threshold lowered to 25.

@@ -32,27 +32,33 @@ A lower age shortens both, since the root's request comes at once and a gateway'
 
 ## Two ages (seed 2)
 
-The second rule asks after 30 s if no cluster has opened for 30 s, and more fallbacks are pending than tickets wait at the root. A depositor has then left, and only a set can count it.
+A second rule asks after 30 s if no cluster has opened for 30 s and a fallback is pending. Its variant needs more pending fallbacks than waiting tickets, so that a depositor has left.
 
 | Casts a minute | Rule | Stay p50 / p99, s | Receipt p50 / p99, s | In peer clusters |
 | --- | --- | --- | --- | --- |
-| 6 | 150 s | 0.46 / 3.2 | 179 / 299 | 0 |
+| 6 | **150 s** | 0.46 / 3.2 | 179 / 299 | 0 |
 | | And 30 s with any fallback | 0.42 / 2.4 | 153 / 269 | 0 |
-| | **And 30 s once one has left** | 0.45 / 2.6 | 173 / 296 | 0 |
-| 20 | 150 s | 2.29 / 3.1 | 69 / 184 | 10% |
+| | And 30 s once one has left | 0.45 / 2.6 | 173 / 296 | 0 |
+| 20 | **150 s** | 2.29 / 3.1 | 69 / 184 | 10% |
 | | And 30 s with any fallback | 0.41 / 2.7 | 51 / 98 | 0 |
-| | **And 30 s once one has left** | 0.75 / 3.0 | 57 / 121 | 0 |
-| 60 | 150 s | 2.33 / 3.3 | 11.2 / 164 | 59% |
+| | And 30 s once one has left | 0.75 / 3.0 | 57 / 121 | 0 |
+| 60 | **150 s** | 2.33 / 3.3 | 11.2 / 164 | 59% |
 | | And 30 s with any fallback | 2.32 / 3.3 | 11.6 / 163 | 57% |
-| | **And 30 s once one has left** | 2.32 / 3.3 | 11.4 / 165 | 59% |
+| | And 30 s once one has left | 2.32 / 3.3 | 11.4 / 165 | 59% |
 
-**Failure.** The rule with any fallback (0501cae7) made a twelfth member deposit although eleven connected ones waited for a roster.
-`test_a_fallback_depositor_keeps_its_ticket` found that. The chosen rule gives up most of the gain at 6 casts a minute for those members.
+Both variants failed an existing scenario, whose members the 150 s serve better:
+
+| Variant | Commit | Failure |
+| --- | --- | --- |
+| With any fallback | 0501cae7 | A twelfth member deposited, although eleven connected ones waited for a roster (`test_a_fallback_depositor_keeps_its_ticket`). |
+| Once one has left | 173ae6a0 | After a pause of 45 s, members of a burst of 32 deposited and got no receipt from its cluster (`test_device_resumes_from_its_stored_state_after_any_frame`). |
 
 ## Choice
 
-Two ages. One age of 30 s would move about 29,000 ballots a day into sets (computed), which is most of the 2% that a day may have. Slow traffic loses its few
-peer clusters instead. Without any condition on the fallbacks, each pause of 30 s would turn the first ten members of the next burst into depositors.
+150 s stays. A lobby cannot tell the first cast of a burst from slow traffic, so every lower age costs a burst after a pause ten receipts. One age of 30 s would also
+move about 29,000 ballots a day into sets (computed), which is most of the 2% that a day may have. An age of 240 s makes many more receipts late at 6 casts a minute.
+
+The price is in slow traffic: at 6 casts a minute, 5 of 177 receipts came after five minutes, and at 20 a minute the typical stay is 2.3 s instead of 0.4 s.
 
 ## The reserve at peak
 

@@ -31,7 +31,6 @@ def install_lobby_rules():
     placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = MAX_CLUSTER_SIZE
     cast_deposit.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
     exclusive_requests.TURNOVER_AGE_S = exclusive_requests.CLOSING_TURNOVER_AGE_S = DAY_S
-    exclusive_requests.SLOW_TRAFFIC_TURNOVER_AGE_S = DAY_S
     exclusive_requests.SLOW_DEVICE_EXTRA_COUNT = 0
 
 

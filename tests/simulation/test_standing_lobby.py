@@ -81,26 +81,6 @@ def test_an_old_reserve_is_replaced(election):
     assert get_exclusive_count(election) == RESERVE_SIZE
 
 
-@pytest.mark.parametrize(
-    ("has_fallback", "has_cluster", "expected_count"),
-    [(True, False, 10), (False, False, 0), (True, True, 0)],
-)
-def test_a_reserve_is_replaced_after_30_s_only_if_a_depositor_has_left_and_no_cluster_has_opened(
-    election, has_fallback, has_cluster, expected_count
-):
-    requests = record_messages(election, RequestExclusiveDeposit)
-    add_members(election, int(has_fallback), leave_after_s=3)
-    election.world.run_for(10)
-    if has_cluster:
-        wait_for_receipts(election, add_members(election, 20), 2)
-    assert not requests
-    election.world.run_for(22)
-    add_members(election, 30)
-    election.world.run_for(10)
-    assert len(requests) == expected_count
-    assert bool(election.list_set_voters()) == bool(expected_count)
-
-
 def test_the_last_minute_replaces_only_a_reserve_that_is_15_s_old(election):
     requests = record_messages(election, RequestExclusiveDeposit)
     election.schedule_close(50)

@@ -5,7 +5,6 @@ deposit has waited too long. Only the root does so, since every lobby would fill
 """
 
 from collections import deque
-from math import inf
 
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node import timing
@@ -15,9 +14,6 @@ from ruvera.node.lobby.messages import RequestExclusiveDeposit, Ticket
 
 # The other half of a cast's deadline is for ten more casts and their set.
 TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
-# If a fallback's member has left and no cluster has opened for this long, the next casts will
-# probably end in a set anyway. See journal/decisions/reserve-turnover.md.
-SLOW_TRAFFIC_TURNOVER_AGE_S = 30.0
 # The last reserve waits for the end of the grace, so it must consist of the last casts.
 CLOSING_TURNOVER_AGE_S = 15.0
 # A slow device would delay its clustermates, and needs only one round trip for a deposit.
@@ -37,26 +33,19 @@ class ExclusiveRequests:
         self._expiry_times_s: dict[int, float] = {}  # by voter index
         # Each monotonic time at which the ledger had more deposits, and the next number then.
         self._samples: deque[tuple[float, int]] = deque()
-        self._cluster_count = 0
-        self._last_cluster_s = -inf
 
     def is_requested(self, voter_index: int) -> bool:
         """Return whether this lobby awaits the deposit of `voter_index`."""
         return voter_index in self._expiry_times_s
 
-    def request_if_needed(self, ticket: Ticket, is_slow: bool, waiting_count: int) -> bool:
-        """Request a deposit for the new, verified `ticket`, and return whether it did.
-
-        `waiting_count` is the number of other tickets in the lobby.
-        """
+    def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
+        """Request a deposit for the new, verified `ticket`, and return whether it did."""
         runtime, deposits = self._context.runtime, self._context.state.deposits
         is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
         self._remove_finished_requests()
-        extra_count = (
-            SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._is_set_due(waiting_count)
-        )
+        extra_count = SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._is_set_due()
         missing_count = deposits.reserve_size - deposits.pending.exclusive_count
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
@@ -67,37 +56,27 @@ class ExclusiveRequests:
         return True
 
     def check_timers(self) -> None:
-        """Date the deposits and the last cluster. Call it on every tick, since the root moves."""
-        state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
-        samples, next_number = self._samples, state.deposits.recorded_count
-        if state.opened_cluster_count != self._cluster_count:
-            self._cluster_count, self._last_cluster_s = state.opened_cluster_count, now_s
+        """Record the deposits' ages. Call it on every tick, since the root moves."""
+        samples, next_number = self._samples, self._context.state.deposits.recorded_count
+        now_s = self._context.runtime.get_monotonic_s()
         if not samples or samples[-1][1] != next_number:
             samples.append((now_s, next_number))
         while len(samples) > 1 and now_s - samples[1][0] >= TURNOVER_AGE_S:
             samples.popleft()
         self._remove_finished_requests()
 
-    def _is_set_due(self, waiting_count: int) -> bool:
-        pending = self._context.state.deposits.pending
-        oldest = next(pending.iterate_deposits(), None)
+    def _is_set_due(self) -> bool:
+        oldest = next(self._context.state.deposits.pending.iterate_deposits(), None)
         if oldest is None:
             return False
         now_s = self._context.runtime.get_monotonic_s()
         recorded_s = next(
             (time_s for time_s, next_number in self._samples if oldest.number < next_number), now_s
         )
-        age_s = now_s - recorded_s
-        if self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S:
-            return age_s >= CLOSING_TURNOVER_AGE_S
-        return age_s >= TURNOVER_AGE_S or (
-            min(age_s, now_s - self._last_cluster_s) >= SLOW_TRAFFIC_TURNOVER_AGE_S
-            and pending.fallback_count > waiting_count
-        )
+        is_closing = self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S
+        return now_s - recorded_s >= (CLOSING_TURNOVER_AGE_S if is_closing else TURNOVER_AGE_S)
 
     def _remove_finished_requests(self) -> None:
-        if not self._expiry_times_s:
-            return
         state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
         self._expiry_times_s = {
             voter: expires_s
