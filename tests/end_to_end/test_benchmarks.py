@@ -43,6 +43,13 @@ def test_benchmark_prints_its_last_figure(command, expected):
     assert expected in run_module(*f"benchmarks.{command}".split())
 
 
+def test_virtual_overload_counts_exactly(tmp_path):
+    trace_path = tmp_path / "trace.csv"
+    run_ruvera(tmp_path, f"trace --voters 50 --dropouts 0 --output {trace_path.name}")
+    output = run_module("benchmarks.virtual_overload", trace_path, "--servers", "4")
+    assert "The count is exact." in output
+
+
 def test_virtual_latency_serves_every_device(tmp_path):
     trace_path = tmp_path / "trace.csv"
     run_ruvera(tmp_path, f"trace --voters 50 --dropouts 0 --output {trace_path.name}")

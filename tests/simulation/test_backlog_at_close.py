@@ -73,6 +73,17 @@ def test_backlog_pauses_only_the_end_of_the_grace_and_for_five_minutes(election,
     assert get_remaining_grace_s(election) == 0
 
 
+@pytest.mark.parametrize(("cpu_share", "has_moves"), [(0.6, True), (1.0, False)])
+def test_saturated_servers_move_no_cast_for_a_small_lead(
+    election, monkeypatch, cpu_share, has_moves
+):
+    set_loads(election, dict.fromkeys(range(5), cpu_share))
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    devices = [RawDevice(election, 0, election.create_hello(voter)) for voter in range(100, 110)]
+    election.world.run_for(8)
+    assert any(device.is_redirected for device in devices) == has_moves
+
+
 def test_busy_gateway_requests_the_deposit_as_it_queues_a_cast(election, monkeypatch):
     set_loads(election, {0: 1.0})
     limit_capacity(election, monkeypatch, voters_per_s=0)

@@ -6,7 +6,7 @@ import pytest
 
 from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
-from ruvera.node.deposits.recorder import MAX_OPEN_BATCH_COUNT
+from ruvera.node.deposits.recorder import MAX_BATCH_COUNT, MAX_OPEN_BATCH_COUNT
 from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.lobby.messages import SubmitTickets
@@ -43,7 +43,7 @@ def count_recorded_fallbacks(election):
 
 
 def send_fallbacks(election, voter_indexes):
-    """Connect devices that get no seat to one gateway, and answer its requests."""
+    """Connect devices that get no seat to one gateway, answer its requests, and return them."""
     record_messages(election, SubmitTickets, should_drop=lambda _: True)
     key = election.fetch_election_key()
     devices = {
@@ -56,6 +56,7 @@ def send_fallbacks(election, voter_indexes):
         device.send_frame(
             create_test_deposit(election.configuration, key, voter, is_exclusive=False)
         )
+    return list(devices.values())
 
 
 @pytest.mark.usefixtures("full_reserve")
@@ -94,17 +95,15 @@ def test_gateway_requests_all_deposits_after_two_seconds(election):
         assert [request.is_exclusive for request in requests] == expected
 
 
-@pytest.mark.parametrize("has_stalled", [False, True])
-def test_busy_gateway_requests_no_more_than_the_reserve_before_its_proof(election, has_stalled):
+def test_stalled_gateway_requests_no_early_deposit_before_the_reserves_proof(election):
     record_messages(election, SubmitTickets, should_drop=lambda _: True)
     set_loads(election, {1: 0.9})
-    election.world.hosts[1].program.gateway.load.record_lag(2.0 * has_stalled)
+    election.world.hosts[1].program.gateway.load.record_lag(2.0)
     devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
-    for duration_s, expected_count in [(1, 0), (3, RESERVE_SIZE)]:
+    for duration_s, expected_count in [(1.5, 0), (1, 24)]:
         election.world.run_for(duration_s)
         received = (frame for device in devices for frame in device.received)
-        requests = [frame for frame in received if isinstance(frame, frames.DepositRequest)]
-        assert requests == [frames.DepositRequest(True)] * expected_count
+        assert sum(isinstance(frame, frames.DepositRequest) for frame in received) == expected_count
 
 
 @pytest.mark.usefixtures("full_reserve")
@@ -141,6 +140,29 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
     assert count_recorded_fallbacks(election) == (0 if stays_congested else 20)
     assert not finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + 20
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_busy_servers_record_no_fallback_of_a_connected_device(election):
+    set_loads(election, dict.fromkeys(range(5), 0.8))
+    send_fallbacks(election, range(100, 110))
+    election.world.run_for(5)
+    assert count_recorded_fallbacks(election) == 0
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_final_deposits_beyond_the_recorders_queue_are_all_recorded(election, monkeypatch):
+    node = election.world.hosts[1].program
+    monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
+    set_event_loop_lag(election, 0.05)
+    voter_indexes = range(100, 105 + MAX_BATCH_COUNT)
+    for device in send_fallbacks(election, voter_indexes):
+        device.answers_heartbeats = False
+    election.world.run_for(30)
+    assert node.gateway.deferred_deposit_count == len(voter_indexes)
+    election.schedule_close(1)
+    election.world.run_until(lambda: election.get_state().grace_ended_index, 120)
+    assert count_recorded_fallbacks(election) == len(voter_indexes)
 
 
 def test_slow_holders_get_larger_batches_instead_of_more(election):

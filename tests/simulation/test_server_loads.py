@@ -1,11 +1,13 @@
 """Servers report their CPU load, and the others move work, extend timeouts and defer copies."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
 from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.deposits import copier
 from ruvera.node.deposits.messages import StoreDeposits
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.liveness import Ping, Pong
@@ -182,3 +184,21 @@ def test_confirmed_branch_asks_no_late_server_again(election):
     election.world.run_for(2.5)
     assert results == [True]
     assert sum(sender == 0 for sender, _, _ in requests) == len(ALL_SERVERS)
+
+
+@pytest.mark.parametrize(("cpu_share", "max_count"), [(0.1, 4), (0.9, 1)])
+def test_a_scan_copies_few_waiting_deposits(standing_election, monkeypatch, cpu_share, max_count):
+    election = standing_election
+    monkeypatch.setattr(copier, "MAX_ROUTINE_SCANNED_COUNT", 4)
+    monkeypatch.setattr(copier, "MAX_BUSY_SCANNED_COUNT", 1)
+    election.schedule_close(600)
+    election.wait_for_devices(election.add_leaving_devices(12, spread_s=1, rtt_ms=70.0))
+    set_loads(election, dict.fromkeys(ALL_SERVERS, cpu_share))
+    table, digests = get_node(election, 0).deposits.table, list(election.deposits.deposits)
+    table.erase_all()
+    counts = [0]
+    for _ in range(26):
+        election.world.run_for(copier.SCAN_INTERVAL_S)
+        counts.append(sum(map(table.has_deposit, digests)))
+    assert max(later - earlier for earlier, later in pairwise(counts)) == max_count
+    assert counts[-1] == len(digests)

@@ -81,8 +81,9 @@ class CastDeposit:
         clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
         # This gateway and the next may both stall until the member has left. For a queued cast, a
         # later request would cost packets of its own, and make the heartbeats frequent again.
+        # Without the reserve's proof, the deposit would be exclusive, and so forgo a peer cluster.
         loads = self._context.loads
-        if (loads.has_stalls or (is_queued and loads.is_busy)) and self._is_fallback_due():
+        if (loads.has_stalls or (is_queued and loads.is_busy)) and self._context.reserve.proof:
             due_s = self._arrival.started_s
         if clock.period is frames.Period.GRACE:
             spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S
@@ -163,7 +164,7 @@ class CastDeposit:
         now_s = self._context.runtime.get_monotonic_s()
         if now_s + FLUSH_DELAY_S < self._request_due_s:  # A timer may fire slightly early.
             self._actions.append(SetDeadline(self._request_due_s))
-        elif self._context.is_voting_live and not self._should_wait_for_reserve():
+        elif self._context.is_voting_live:
             self._send_request()
         else:
             self._actions.append(SetDeadline(now_s + TICK_INTERVAL_S))
@@ -188,24 +189,6 @@ class CastDeposit:
             or arrival.hello.join.header.exposure_count
             or state.get_reserving_cluster(arrival.voter_index)
             or state.deposits.is_exposed(arrival.voter_index)
-        )
-
-    def _is_fallback_due(self) -> bool:
-        """Without the proof of the reserve, a device makes its deposit exclusive."""
-        return bool(self._context.reserve.proof) and not self._is_exclusive_due()
-
-    def _should_wait_for_reserve(self) -> bool:
-        """Return whether a further exclusive deposit would only delay those that form the reserve.
-
-        No cluster opens until then, so every cast of a surge would otherwise need a set.
-        """
-        context, clock = self._context, self._environment.clock
-        return (
-            not context.reserve.proof
-            and context.loads.is_busy
-            and not self._is_exclusive_due()
-            and not self.has_dealt
-            and clock.get_time_until_close_s() > 0
         )
 
     def _is_exclusive_due(self) -> bool:
