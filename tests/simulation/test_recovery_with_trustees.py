@@ -96,3 +96,28 @@ def test_signature_on_a_checkpoint_does_not_cover_an_empty_offer(election):
         )
     node.mirror_service.handle_upload(uploads[0])
     assert "1 have shown" in node.context.replica.describe_blocker()
+
+
+def test_recovery_waits_for_the_entries_of_trustees_that_stop_after_their_offers(election):
+    def have_all_offered():
+        nodes = election.list_honest_nodes()
+        return not any(node.mirror_service.handle_contact(TOKEN).nonce for node in nodes)
+
+    is_uploading = False
+    for trustee in election.trustees:
+
+        async def send_offers_only(server, upload, send_upload=trustee.network.send_upload):
+            if not is_uploading and upload.trustee_signature is None:
+                raise ConnectionResetError
+            return await send_upload(server, upload)
+
+        trustee.network.send_upload = send_offers_only
+        trustee.start()
+    election.wait_until(have_all_offered, 20, "offers")
+    for trustee in election.trustees:
+        trustee.crash()
+    assert_recovery_waits(election, "--without-trustees")
+    is_uploading = True
+    election.trustees[0].start()
+    election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
+    assert election.get_state().ballot_count == 12

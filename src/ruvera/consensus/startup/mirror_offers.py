@@ -26,7 +26,7 @@ class MirrorOffers:
     """The mirrors that have contacted this server, and their verified commits."""
 
     def __init__(self, context: ReplicaContext, peer_offers: OfferTable) -> None:
-        self.trustee_offers = TrusteeOffers(context)
+        self.trustee_offers = TrusteeOffers(context, self.is_missing)
         self._context = context
         self._peer_offers = peer_offers
         self._tokens = set(context.store.read_mirror_tokens())
@@ -56,7 +56,8 @@ class MirrorOffers:
     def is_pending(self) -> bool:
         """Whether this server must not yet vote in a cold start or a recovery."""
         has_time = self._stalled_poll_count < MAX_STALLED_POLLS
-        return self.is_collecting or (has_time and self.find_missing_commit() is not None)
+        is_fetching = has_time and self.find_missing_commit() is not None
+        return self.is_collecting or is_fetching or self.trustee_offers.is_pending
 
     @property
     def has_restored_log(self) -> bool:
@@ -169,7 +170,7 @@ class MirrorOffers:
 
     def describe_blocker(self) -> str:
         """Say what this server expects of mirrors while `is_pending`."""
-        if self.trustee_offers.is_collecting:
+        if self.trustee_offers.is_pending:
             return self.trustee_offers.describe_blocker()
         if (commit := self.find_missing_commit()) is None:
             return f"cold start: waiting up to {MIRROR_WAIT_S:.0f} s for the mirrors' checkpoints"
