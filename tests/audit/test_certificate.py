@@ -326,3 +326,12 @@ def test_unusable_option_is_refused_with_its_cause(tmp_path, options, expected_t
     write_amended_record(tmp_path / "record")
     result = run_certificate_command(tmp_path, options=options.format(tmp_path))
     assert result.exit_code == 1 and expected_text in result.stderr
+
+
+def test_page_does_not_attribute_a_pause_to_outages_alone(record_path):
+    """The ticks of a backlog's pause equal those of an outage."""
+    certificate = verify_record(record_path).certificate
+    end_s = certificate.closes_at_s + certificate.grace_s + 90
+    write_certificate(replace(certificate, grace_ended_at_s=end_s, outages=[]), record_path)
+    page = read_page(record_path / "certificate.html")
+    assert "Outages or overload paused the grace for 0:01:30." in page
