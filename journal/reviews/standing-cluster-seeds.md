@@ -16,6 +16,17 @@ The old lobby had been deleted, and rounds, the log, evidence, the ledger's stat
 | 9200000 to 9200329, 9200350 to 9200359 | In blocks of ten: 110 `trustees`, 100 `standing` (30 with the bounded ballot), 100 default (30 with a mirror), 30 `sparse` | 0bb20b7e to 617a77e4 | 340 | 1 |
 | 14 each from 9300000, 9300100 and 9300200 | `attacks`, `standing`, `trustees` | f7eb26d4 | 42 | 3 |
 
+These ran later, with the stricter monitors, the recovery's wait for trustees and, except for the first row, the reserve proof:
+
+| Seeds | Scenario | Commit | Count | Failed |
+| --- | --- | --- | --- | --- |
+| From 9400000 | `trustees` | A draft of bdf655e6 | 36 | 1: 9400032, an error of the ledger monitor |
+| From 9410000 | `trustees`; 27 restored sets | 7ecf808e | 120 | 1: 9410002 |
+| From 9420000, 9430000, 9440000 and 9450000 | 45 `attacks`, 36 `standing`, 12 `honest`, 18 `sparse` | 468fbe97 | 111 | 0 |
+
+In seed 9410002 the operators waived the trustees, and the restored last set took the reserve. Only two of the twelve later members deposited before the grace ran out, and they stayed uncounted.
+That is the limit which the waiver accepts. No monitor excuses it, so such seeds keep failing. `test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks` has a directed case.
+
 Interrupted blocks are not counted. One of them, from 9140000, had the failure of seed 9140009.
 
 | Seed | Failure | Cause | Result |
