@@ -181,12 +181,17 @@ async def test_worker_reloads_the_browser_certificate(deployment, server, sessio
     await connection.close()
 
 
-async def test_server_keeps_its_certificate_if_a_new_worker_cannot_load_one(deployment, server):
+async def test_server_keeps_its_certificate_if_a_new_worker_cannot_load_one(
+    deployment, server, capfd
+):
     text = server.files.certificate_path.read_text()
     server.files.certificate_path.write_text("truncated")
     os.kill(server.process_ids[0], signal.SIGKILL)
     await wait_until(lambda: server.pool.failure_count >= 2)
     assert await fetch_browser_certificate(deployment) in text
+    log_text = capfd.readouterr().err
+    assert "the server continues without this TLS worker" in log_text
+    assert "critical" not in log_text
 
 
 async def test_stopped_server_leaves_no_worker(deployment, server):

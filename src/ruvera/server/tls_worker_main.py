@@ -162,7 +162,11 @@ async def serve_connections(connection: socket.socket, settings: TlsWorkerSettin
     certificate = None
     if settings.browser_files is not None:
         files = CertificateFiles(*(Path(os.fsdecode(path)) for path in settings.browser_files))
-        certificate = BrowserCertificate(files, settings.manifest_host)
+        try:
+            certificate = BrowserCertificate(files, settings.manifest_host)
+        except InputError as error:
+            logger.error("the server continues without this TLS worker: %s", error)
+            return
     context = create_public_context(Path(os.fsdecode(settings.key_directory)), certificate)
     link, channel = ServerLink(connection, certificate), socket.socket(fileno=sys.stdout.fileno())
     endpoint = DeviceEndpoint(
