@@ -13,7 +13,7 @@ Most runs used an uncommitted driver that replaces Ed25519 and X25519 by hashes 
 
 ## The loops
 
-28 servers, slowed 20 times, at 100 casts a second, had 25 receipts a second. A receipt took 6 handshakes, 115 messages and three times its unloaded CPU time.
+28 servers, slowed 20 times, at 100 casts a second, had 26 receipts a second. A receipt took 6 handshakes, 115 messages and three times its unloaded CPU time.
 
 | Loop | Change |
 | --- | --- |
@@ -39,12 +39,12 @@ Slowed 4 times, weights and referrals by themselves took the busiest server's pe
 
 | 28 servers, slowed 20 times | Receipts a second | CPU for a receipt, ms |
 | --- | --- | --- |
-| Before | 27 | 1,006 |
-| Weights by CPU share, and referrals to any less loaded server | 21 | 1,318 |
-| And timeouts | 26 | 1,090 |
-| And referrals only above the mean, and fewer moves | 34 | 829 |
-| And the common signal; a trace of 15 s instead of 30 s from here on | 44 | 535 |
-| And weights that fall with the lag, with reports every second instead of every 3 s | 63 | 370 |
+| Before | 26 | 1,006 |
+| Weights by CPU share, and referrals to any less loaded server | 20 | 1,318 |
+| And timeouts | 24 | 1,090 |
+| And referrals only above the mean, and fewer moves | 31 | 829 |
+| And the common signal; a trace of 15 s instead of 30 s from here on | 50 | 535 |
+| And weights that fall with the lag, with reports every second instead of every 3 s (now 1.5 s) | 63 | 370 |
 
 The first four rates are over 50 s, and the last two from 3 s to the end of the run. The last run served everyone, and so includes the drain.
 The common signal by itself gains little: at 1.6 times the capacity, 152 clusters committed with it and 148 without.
@@ -53,7 +53,10 @@ The common signal by itself gains little: at 1.6 times the capacity, 152 cluster
 | --- | --- | --- |
 | Before | 4.3 / 7.1 | 2.9 / 5.9 |
 | After | 1.8 / 3.4 | 1.8 / 4.6 |
-| After, at about 0.8 | REGION_ON | REGION_OFF |
+| After, at about 0.8, seeds 1 and 2 | 8.7 / 12.1; 6.4 / 11.0 | 6.9 / 12.1; 5.1 / 7.3 |
+
+At 0.8 the remaining servers are beyond their capacity. The median is then 1.25 times that with deposits off, and one seed misses the target for p99.
+Few deposits are recorded there, so the likely cost is the request and its answer, for every cast.
 
 ## Real processes
 
@@ -68,12 +71,24 @@ work overloaded. The runs were stopped before their counts.
 The run without a receipt probably requested deposits early before the reserve's proof, which makes all of them exclusive. It had no trace, and early requests now need that proof.
 In the third run, the first receipts took 25 s: commits took seconds and the leader changed twice. That is not traced.
 
+## 200 machines
+
+One later run had these changes among many others, and a mean of 9 to 14% steal time. Six of its 36 device hosts sent no report, so its count was not checked.
+
+| | Casts a minute | Receipts a minute | p99, s | CPU for a ballot with the tunnels, ms |
+| --- | --- | --- | --- | --- |
+| Before | 412,000; 503,000 | 268,000; 88,000 | 100; 300 | 32; 102 |
+| After | 348,000; 399,000 | 252,000; 307,000 | 22; 42 | 36; 29 |
+
+The second row's loads are those of the hosts that reported. The machines were 90% busy, so **500,000 a minute is beyond their capacity**, but the cost no longer rose with the load.
+
 ## Members who leave during pauses
 
 In virtual time, with each server paused 17% of the time, 5 of 8,400 members who stayed 3 s were lost. Each one's gateway was paused at 2 s, and the next one too,
-so no request arrived in time. Once, the deposit crossed an Excluded and was dropped. After a stall, gateways now request at the Hello: none of 8,400 was lost, against 4 of 5,900 on seven of the same seeds.
+so no request arrived in time. Once, the deposit crossed an Excluded and was dropped. After a stall, gateways now request at the Hello: none of 8,400 was lost, against 4 on the same ten seeds without that change.
 
-**The real starvation case still misses.** REAL_STARVATION
+**The real starvation case still misses.** It counted 828 of 832 both before and after, with peer shares of 0.75 and 0.62, at a machine load of 54.
+With the wait for the reserve's proof (below), and beside a test run, it counted 823. We matched only the times of those losses.
 Casts of the first seconds precede any stall and the reserve's proof, and a paused device can answer no request.
 
 ## The end of the grace
@@ -103,4 +118,4 @@ The simulation's time monitor knows only outages, so no random scenario has load
 
 At 1.6 times the capacity, goodput is about 130 a second, or 65% of our estimate of that capacity, and a receipt costs 20 ms instead of 8.6. Every arrival costs a handshake,
 and the slowest servers still lag by 0.5 s, mostly in verification jobs that delay their acknowledgements. Jobs have no lower priority than the ledger's messages.
-The CPU share omits the time that a hypervisor steals from the running thread. None of this has run on many machines.
+The CPU share omits the time that a hypervisor steals from the running thread, which reached 39% on the busiest tenth of 200 machines.

@@ -20,6 +20,7 @@ def test_first_retry_is_early_unless_servers_are_loaded(
     context = Mock(
         manifest=create_test_election(9, 30).manifest,
         runtime=Mock(server_index=0),
+        loads=Mock(extend_timeout_s=lambda timeout_s: timeout_s),
         replica=Mock(live_servers=range(9), lagging_servers=lagging_servers),
     )
     context.runtime.get_monotonic_s.return_value = 0.0
@@ -41,6 +42,7 @@ def create_replication(live_servers, holders):
     context = Mock(
         manifest=create_test_election(12, 30).manifest,
         runtime=Mock(server_index=0),
+        loads=Mock(extend_timeout_s=lambda timeout_s: timeout_s),
         replica=Mock(live_servers=list(range(12)), lagging_servers=()),
     )
     context.runtime.get_monotonic_s.return_value = 0.0
