@@ -78,9 +78,9 @@ One later run had these changes among many others, and a mean of 9 to 14% steal 
 | | Casts a minute | Receipts a minute | p99, s | CPU for a ballot with the tunnels, ms |
 | --- | --- | --- | --- | --- |
 | Before | 412,000; 503,000 | 268,000; 88,000 | 100; 300 | 32; 102 |
-| After | 348,000; 399,000 | 252,000; 307,000 | 22; 42 | 36; 29 |
+| After | 418,000; 479,000 | 303,000; 368,000 | 22; 42 | 30; 24 |
 
-The second row's loads are those of the hosts that reported. The machines were 90% busy, so **500,000 a minute is beyond their capacity**, but the cost no longer rose with the load.
+The second row is scaled from the 30 hosts that reported to all 36. The machines were 90% busy, so **500,000 a minute is beyond their capacity**, but the cost no longer rose with the load.
 
 ## Members who leave during pauses
 
