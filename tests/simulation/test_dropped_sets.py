@@ -10,31 +10,18 @@ from ruvera.ledger.deposits import UncountedReason
 from ruvera.node.deposits.messages import StoreSetEvidence
 from ruvera.serialization import encode
 from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.recovery_steps import (
+    NO,
+    add_depositors,
+    create_snapshots,
+    resume_voting,
+)
 from tests.support.amendments import sign_next_amendment
-from tests.support.ledgers import create_resumption
-
-YES, NO = 0, 1
 
 
 @pytest.fixture
 def election(standing_election):
     return standing_election
-
-
-def add_depositors(election, count):
-    devices = election.add_leaving_devices(count, spread_s=1, rtt_ms=70.0, choice=YES)
-    election.wait_for_devices(devices)
-    return devices
-
-
-def create_snapshots(election):
-    return [host.disk.create_snapshot() for host in election.world.hosts]
-
-
-def resume_voting(election):
-    entry = create_resumption(election.get_state())
-    election.list_honest_nodes()[0].context.replica.submit(encode_entry(entry))
-    election.wait_until(lambda: not election.get_state().is_voting_paused, 10, "resumption")
 
 
 def recover_from_snapshots(election, snapshots, should_resume=True):

@@ -9,7 +9,7 @@ from ruvera.election.deposit_entries import SetRestored
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.errors import VerificationError
 from tests.simulation.harness.observers import list_entries
-from tests.simulation.test_dropped_sets import add_depositors, create_snapshots, resume_voting
+from tests.simulation.harness.recovery_steps import add_depositors, create_snapshots, resume_voting
 
 TOKEN = bytes(32)
 
