@@ -90,7 +90,7 @@ Distrusting only the sender would not do: entries arrive through relays, so one 
 | A preview for each arrival | Estimated: 200 a second to nine servers, or 3% of the leader's core instead of 1%. |
 | The leader also skips the signatures of acknowledgements | Estimated: 7% of its core. It could then not lock its own certificate before the endorsements. |
 | Direct submissions instead of deferred ones | In virtual time at 700 entries a second, p50 / p99 fall from 344 / 397 to 287 / 369 ms, but the leader receives 985 messages a second instead of 353. |
-| Five endorsers outside a surge, and three more after a delay | Estimated: 0.7 ms a ballot, for a longer tail in each round. |
+| Five endorsers outside a surge, and three more after a delay | [Built later](loaded-rounds.md#fewer-messages). |
 
 **A mistake.** The first version omitted the endorsers before it selected the root lobby. A malicious leader could thus have moved the root among ten servers, without the omissions that depose it.
 
