@@ -78,6 +78,19 @@ A ledger entry with a nonce would also prove freshness, but every server would j
 - The two states share each batch of ciphertext sums through a cache. The first snapshot shifted one state's batches for good, so every sum was computed twice. That was 3% of a cluster with two options, and grows with the slots.
 - Copying a voter table of 10,000,000 stalled the event loop for 0.03 s here, and for about 0.3 s on those machines, by their profile. The snapshot's thread now copies it in slices, and undoes the changes since its start.
 
+## Result with processes
+
+`python -m benchmarks.cluster_feed --servers 40 --rate 16 --duration-s 15`, with the interval of 200 servers, alternating with 681404f9 on five cores of a busy machine. Every count was exact.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Mean follower, % of a core | 4.73, 4.43, 3.70 | 3.95, 3.61, 3.18 |
+| Median follower | 3.75, 3.54, 2.90 | 3.49, 3.16, 2.78 |
+| Leader | 18.6, 18.4, 15.2 | 17.3, 16.1, 14.7 |
+| Commit p99, ms | 551, 465, 412 | 440, 408, 404 |
+
+The endorsers' share explains most of the mean's gain. The feed has no barriers and no pings.
+
 ## What stands in the way
 
 | Tried | Result |
@@ -89,6 +102,8 @@ A ledger entry with a nonce would also prove freshness, but every server would j
 
 A follower's cost for a cluster did not reach 50 µs. Its profile is as in [batch application](batch-application.md): the interpreter has 64%, the voter table's cache misses 8%, and no function of ours over 6%.
 Ten rounds a second cost each server about 16 ms, and a commit takes 2.5 of them, so only a longer wait buys a large saving there.
+
+A leader never hands over for latency. In one run on 200 machines, the cold start elected a server of the worst region, and a typical cast took 1.48 s instead of 1.17 s, on slower machines.
 
 ## Changed tests
 
