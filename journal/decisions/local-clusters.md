@@ -58,8 +58,10 @@ The host's speed varied, so the unit is the mean CPU time of the six other serve
 | The same in ms | 6.82, 7.28, 6.86 | 7.12, 6.70, 7.10 |
 | p50 at those 55 casts a second on each gateway, s | 0.99, 1.09, 0.96 | 1.14, 1.18, 1.14 |
 | p50 / p99 at 40,000 a minute in virtual time, two seeds, s | 0.964 / 1.83; 0.974 / 2.10 | 1.007 / 1.87; 1.013 / 1.87 |
+| The same with the busiest region killed, three seeds: p99 of the casts in the 3 s before, s | 3.02, 3.20, 3.18 | 4.22, 3.25, 2.74 |
+| p99 of those in the 5 s after, s | 2.00, 2.45, 2.38 | 2.21, 2.58, 2.29 |
 
-That is about 0.6 ms, as in the earlier runs, for 0.04 s at peak. The plain times do not show the gain, and loopback hides the cost of packets.
+Nobody was exposed or uncounted. The gain is about 0.6 ms, as in the earlier runs, for 0.04 s at peak. The plain times do not show the gain, and loopback hides the cost of packets.
 
 ## Under overload
 
