@@ -4,10 +4,9 @@ Checked deposits are grouped by everything that decides whether a set may take t
 the groups, whose number depends on the trustee count, and only the deposits that it returns.
 """
 
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from copy import copy
-from enum import Enum
+from enum import StrEnum
 from heapq import merge
 from itertools import islice
 from typing import NamedTuple
@@ -38,8 +37,8 @@ class RecordedDeposit(NamedTuple):
         return DepositSummary(self.voter_index, self.granted_key, self.is_exclusive, self.digest)
 
 
-class Check(Enum):
-    """A trustee's statement about one deposit."""
+class Check(StrEnum):
+    """A trustee's statement about one deposit. Unlike an Enum, a StrEnum is hashed in C."""
 
     EXCLUSIVE = "exclusive"
     FALLBACK = "fallback"
@@ -73,7 +72,11 @@ class PendingDeposits:
         self._deposits: SortedDict = SortedDict()  # By number, like the next two.
         self._standings: dict[int, Standing] = {}
         self._checks: dict[int, _Checks] = {}
-        self._standing_counts: Counter[Standing] = Counter()
+        self._unreserved_count = 0
+        # By `is_reserved`: the deposits with `may_be_exclusive`, and those of them that have so
+        # many FALLBACK checks that no set can count them as exclusive.
+        self._claimed_counts = [0, 0]
+        self._refuted_counts = [0, 0]
         self._groups: dict[tuple[Standing, _Checks], SortedList] = {}
 
     def __len__(self) -> int:
@@ -88,7 +91,7 @@ class PendingDeposits:
     @property
     def exclusive_count(self) -> int:
         """The deposits, checked or not, that some set could count as exclusive."""
-        return self._count_exclusive(is_reserved=False) + self._count_exclusive(is_reserved=True)
+        return sum(self._claimed_counts) - sum(self._refuted_counts)
 
     @property
     def fallback_count(self) -> int:
@@ -98,8 +101,7 @@ class PendingDeposits:
     @property
     def unreserved_fallback_count(self) -> int:
         """The fallback deposits of voters whom no cluster reserves."""
-        count = sum(self._standing_counts[Standing(flag, False)] for flag in (False, True))
-        return count - self._count_exclusive(is_reserved=False)
+        return self._unreserved_count - self._claimed_counts[False] + self._refuted_counts[False]
 
     def get_deposit(self, number: int) -> RecordedDeposit | None:
         """Return the deposit with `number`, if it is pending."""
@@ -181,11 +183,11 @@ class PendingDeposits:
 
     def clear_checks(self) -> None:
         """Make every deposit unchecked."""
-        self._checks, self._groups = {}, {}
+        self._checks, self._groups, self._refuted_counts = {}, {}, [0, 0]
 
     def _index_deposit(self, number: int, standing: Standing, checks: _Checks | None) -> None:
         self._standings[number] = standing
-        self._standing_counts[standing] += 1
+        self._count_deposit(standing, checks, 1)
         if checks is not None:
             self._checks[number] = checks
             if (numbers := self._groups.get((standing, checks))) is None:
@@ -194,7 +196,7 @@ class PendingDeposits:
 
     def _unindex_deposit(self, number: int) -> tuple[Standing, _Checks | None]:
         standing, checks = self._standings.pop(number), self._checks.pop(number, None)
-        self._standing_counts[standing] -= 1
+        self._count_deposit(standing, checks, -1)
         if checks is not None:
             numbers = self._groups[standing, checks]
             numbers.remove(number)
@@ -202,13 +204,14 @@ class PendingDeposits:
                 del self._groups[standing, checks]
         return standing, checks
 
-    def _count_exclusive(self, is_reserved: bool) -> int:
-        standing = Standing(True, is_reserved)
-        return self._standing_counts[standing] - sum(
-            len(numbers)
-            for (group_standing, checks), numbers in self._groups.items()
-            if group_standing == standing and checks.count(Check.FALLBACK) > self._fault_limit
-        )
+    def _count_deposit(self, standing: Standing, checks: _Checks | None, change: int) -> None:
+        may_be_exclusive, is_reserved = standing
+        if not is_reserved:
+            self._unreserved_count += change
+        if may_be_exclusive:
+            self._claimed_counts[is_reserved] += change
+            if checks is not None and checks.count(Check.FALLBACK) > self._fault_limit:
+                self._refuted_counts[is_reserved] += change
 
     def _list_available_groups(
         self, trustees: tuple[int, ...]
