@@ -3,6 +3,10 @@
 import struct
 from functools import cache
 from hashlib import sha256
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from _hashlib import HASH
 
 DIGEST_SIZE = 32
 _DOMAIN_PREFIX = b"ruvera/1/"
@@ -15,15 +19,18 @@ def hash_fields(domain: str, *fields: bytes | int) -> bytes:
 
     Each is preceded by its length in 4 big-endian bytes. An int is 8 big-endian bytes.
     """
-    data = _encode_domain(domain)
+    state = _hash_domain(domain).copy()
     for field in fields:
-        data += (
-            _pack_integer(8, field) if isinstance(field, int) else _pack_length(len(field)) + field
-        )
-    return sha256(data).digest()
+        # A failing `isinstance` costs more than the comparison of the type.
+        if type(field) is not bytes and isinstance(field, int):
+            state.update(_pack_integer(8, field))
+        else:
+            state.update(_pack_length(len(field)))
+            state.update(field)
+    return state.digest()
 
 
 @cache
-def _encode_domain(domain: str) -> bytes:
+def _hash_domain(domain: str) -> "HASH":
     data = _DOMAIN_PREFIX + domain.encode()
-    return _pack_length(len(data)) + data
+    return sha256(_pack_length(len(data)) + data)
