@@ -161,11 +161,12 @@ async def measure_costs(
 @click.option("--round-size", default=90, show_default=True, help="Entries; 6 at 40,000 a minute.")
 @click.option("--interval-s", default=0.0, show_default=True, help="Idle time after each round.")
 @click.option("--repeats", "repeat_count", default=3, show_default=True)
+@click.option("--roll-size", default=ROLL_SIZE, show_default=True)
 def run_benchmark(
-    cluster_count: int, round_size: int, interval_s: float, repeat_count: int
+    cluster_count: int, round_size: int, interval_s: float, repeat_count: int, roll_size: int
 ) -> None:
     """Build one ledger, then follow it and replay it in turn."""
-    ledger = create_ledger(ROLL_SIZE)
+    ledger = create_ledger(roll_size)
     payloads = generate_payloads(ledger, cluster_count, OPEN_ROUND_COUNT * round_size // 2)
     click.echo(f"{sum(map(len, payloads)) / cluster_count:.0f} bytes a cluster")
     logging.disable(logging.WARNING)  # No peer answers a request for evidence.

@@ -37,8 +37,8 @@ NO_VERDICT = b""
 # A catch-up commits at stored checkpoints, which bounds its uncommitted entries.
 CHECKPOINT_INTERVAL_ENTRIES = 1024
 REPLAY_SLICE_ENTRIES = 256
-# Applying this many entries takes half a second, and a snapshot up to 0.2 s of CPU time.
-SNAPSHOT_INTERVAL_ENTRIES = 32_768
+# Applying this many entries takes about a second, and a snapshot up to 0.2 s of CPU time.
+SNAPSHOT_INTERVAL_ENTRIES = 65_536
 CACHE_ENTRIES = 2048
 MAX_UNSYNCED_ENTRIES = 4096
 MAX_PENDING_CALLBACKS = 1024
