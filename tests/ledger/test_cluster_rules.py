@@ -10,11 +10,13 @@ from ruvera.election.entries import (
     ClusterReassigned,
     Rejection,
     TermStarted,
+    encode_entry,
 )
 from ruvera.election.limits import compute_dissolve_quorum
+from ruvera.ledger.rules import judge_entry
 from tests.support.deposit_ledgers import count_in_last_set
 from tests.support.elections import create_test_election
-from tests.support.ledgers import LedgerBuilder, open_ledger
+from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger
 
 OPENS_AT_S = 1_000_000
 ELECTION = create_test_election(5, 60, opens_at_s=OPENS_AT_S, closes_at_s=OPENS_AT_S + 86_400)
@@ -114,6 +116,13 @@ def test_only_a_valid_dissolve_proof_dissolves(ledger, case):
         "forged": replace(proof, signatures=[*others, replace(last, position=25)]),
     }[case]
     ledger.open_cluster(range(25), cluster_id)
+    abort = ClusterAborted(cluster_id, proof)
+    assert ledger.machine.is_admissible(encode_entry(abort)) == (case == "valid")
+    for entry in (abort, add_statements(ELECTION, abort)):
+        if ledger.machine.is_admissible(encode_entry(entry)):
+            assert judge_entry(ledger.state, entry, True) == judge_entry(ledger.state, entry)
+        else:
+            assert judge_entry(ledger.state, entry).rejection == Rejection.NO_QUORUM
     verdict = abort_cluster(ledger, cluster_id, proof)
     assert verdict.is_accepted
     assert ledger.state.is_free(0)

@@ -70,6 +70,22 @@ def test_listener_sees_each_committed_entry_and_may_append(ledger):
     assert observed == ledger.log
 
 
+def test_append_by_a_batch_listener_during_a_replay_follows_all_entries(ledger):
+    machine, sizes = ElectionMachine(ELECTION.manifest), []
+
+    def append_entry(_entries):
+        sizes.append(machine.size)
+        machine.append(TERM_STARTED)
+
+    machine.subscribe_subtotals(append_entry)
+    for payload, verdict in ledger.log:
+        machine.append(payload, verdict)
+    machine.commit(len(ledger.log))
+    assert sizes[0] == len(ledger.log)
+    assert machine._speculative.size == machine.size
+    assert get_state_fields(machine.committed) == get_state_fields(ledger.state)
+
+
 @pytest.mark.parametrize(
     "payload",
     [

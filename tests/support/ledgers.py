@@ -178,7 +178,7 @@ def get_state_fields(state: ElectionState) -> dict[str, object]:
         "amendments": state.amendments.entries,
         "deposits": vars(state.deposits) | {"pending": vars(state.deposits.pending)},
         "trustee_key": vars(state.trustee_key),
-        "voters": vars(state.voters),
+        "voters": vars(state.voters.start_copy()()),
         "segments": vars(state.segments),
         "encrypted_total": state.encrypted_total.get_ciphertexts(),
     }

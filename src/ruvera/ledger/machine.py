@@ -21,7 +21,7 @@ from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.listeners import EntryPublisher
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
-from ruvera.ledger.rules.admissibility import verify_admissibility
+from ruvera.ledger.rules.admissibility import verify_admissibility, verify_dissolution
 from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import SnapshotWriter
@@ -62,6 +62,7 @@ class ElectionMachine(EntryPublisher):
             return False
         try:
             verify_admissibility(self.committed.manifest, entry)
+            verify_dissolution(self.committed.manifest, entry)
         except VerificationError:
             return False
         return True
@@ -103,6 +104,7 @@ class ElectionMachine(EntryPublisher):
             return
         for _ in range(self.size - size):
             self._uncommitted.pop()
+        self.committed.voters.discard_fork()
         self._speculative = None
 
     def commit(self, size: int) -> None:
@@ -111,15 +113,19 @@ class ElectionMachine(EntryPublisher):
             raise InvariantError(f"cannot commit size {size}: {self.size} entries are appended")
         state = self.committed
         while (index := state.size) < size:
-            payload, verdict, entry = self._uncommitted.popleft()
+            payload, verdict, entry = self._uncommitted[0]
             entry = entry or try_decode_entry(payload)
             if verdict.rejection is None and (
                 type(entry) is ClusterOpened or type(entry) is SubtotalCommitted
             ):
+                self._uncommitted.popleft()
                 apply_entry(state, entry, verdict)
                 self._batch_entry(index, entry, verdict)
-            else:
+            elif self._openings or self._subtotals:
+                # `entry` stays in `_uncommitted`, so that a listener's append follows it.
                 self._publish_batch()
+            else:
+                self._uncommitted.popleft()
                 apply_entry(state, entry, verdict)
                 if entry is not None:
                     self._publish_entry(index, entry, verdict)
@@ -178,7 +184,7 @@ class ElectionMachine(EntryPublisher):
 
     def _get_speculative_state(self) -> ElectionState:
         if self._speculative is None:
-            self._speculative = self.committed.create_copy()
+            self._speculative = self.committed.create_fork()
             for payload, verdict, entry in self._uncommitted:
                 entry = entry or try_decode_entry(payload)
                 apply_entry(self._speculative, entry, verdict)

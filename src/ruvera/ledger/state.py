@@ -365,18 +365,29 @@ class ElectionState:
         """Return an independent copy."""
         return self.start_copy()()
 
+    def create_fork(self) -> "ElectionState":
+        """Return a copy that applies entries ahead of this state. See `VoterTable.create_fork`."""
+        result = self._copy_containers()
+        result.voters = self.voters.create_fork()
+        return result
+
     def start_copy(self) -> Callable[[], "ElectionState"]:
         """Return a function that returns a copy of the present state, later and on any thread.
 
-        Only the voter table waits for it. Containers hold immutable values, so one level suffices.
+        Only the voter table waits for it.
         """
-        result, copy_voters = copy(self), self.voters.start_copy()
-        for name, value in vars(self).items():
-            if isinstance(value, _MUTABLE_TYPES):
-                setattr(result, name, copy(value))
+        result, copy_voters = self._copy_containers(), self.voters.start_copy()
 
         def finish_copy() -> ElectionState:
             result.voters = copy_voters()
             return result
 
         return finish_copy
+
+    def _copy_containers(self) -> "ElectionState":
+        """Copy all but the voter table. Containers hold immutable values, so one level suffices."""
+        result = copy(self)
+        for name, value in vars(self).items():
+            if isinstance(value, _MUTABLE_TYPES):
+                setattr(result, name, copy(value))
+        return result

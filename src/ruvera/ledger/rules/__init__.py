@@ -42,8 +42,8 @@ def judge_entry(
 ) -> Verdict:
     """Return the verdict on `entry` as the next entry of `state`; None is a malformed payload.
 
-    `is_prevalidated` skips `verify_admissibility`, which the entry must then be known to pass. Only
-    a RollbackReported needs `get_root`.
+    `is_prevalidated` skips `verify_admissibility` and `verify_dissolution`, which the entry must
+    then be known to pass. Only a RollbackReported needs `get_root`.
     """
     if entry is None:
         return Verdict(Rejection.MALFORMED)
@@ -59,6 +59,8 @@ def judge_entry(
             return Verdict(Rejection.WRONG_PHASE)
         if not is_prevalidated:
             verify_admissibility(state.manifest, entry)
+        elif type(entry) is entries.ClusterAborted:
+            return clusters.judge_cluster_aborted(state, entry, is_prevalidated)
         return judge(state, entry)
     except VerificationError:
         return Verdict(Rejection.VERIFICATION_FAILED)

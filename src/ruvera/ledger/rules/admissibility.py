@@ -3,6 +3,7 @@
 from ruvera.crypto.group import decode_points
 from ruvera.election import entries
 from ruvera.election.checkpoint import verify_server_signatures
+from ruvera.election.cluster import verify_dissolve_proof
 from ruvera.election.deposit_entries import (
     DepositsRecorded,
     TrusteeEntry,
@@ -38,6 +39,15 @@ def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
         verify_trustee_entry(manifest, entry)
     elif isinstance(entry, entries.GraceTicked):
         verify_statements(manifest, entry)
+
+
+def verify_dissolution(manifest: Manifest, entry: Entry) -> None:
+    """Check the dissolve proof of an abort that has no statements, and so depends on that proof.
+
+    It is not part of `verify_admissibility`, since a failure has the verdict NO_QUORUM.
+    """
+    if isinstance(entry, entries.ClusterAborted) and entry.dissolve_proof and not entry.statements:
+        verify_dissolve_proof(manifest, entry.cluster_id, entry.dissolve_proof)
 
 
 def _verify_attested_subtotal(manifest: Manifest, entry: entries.SubtotalCommitted) -> None:

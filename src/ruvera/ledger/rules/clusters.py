@@ -69,13 +69,16 @@ def judge_subtotal_committed(state: ElectionState, entry: entries.SubtotalCommit
     return ACCEPTED
 
 
-def judge_cluster_aborted(state: ElectionState, entry: entries.ClusterAborted) -> Verdict:
+def judge_cluster_aborted(
+    state: ElectionState, entry: entries.ClusterAborted, is_prevalidated: bool = False
+) -> Verdict:
     """Require the consent of the members or of an honest server, so that no abort is censorship."""
     if entry.cluster_id not in state.open_clusters:
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
     if entry.dissolve_proof is not None:
         with suppress(VerificationError):
-            verify_dissolve_proof(state.manifest, entry.cluster_id, entry.dissolve_proof)
+            if entry.statements or not is_prevalidated:
+                verify_dissolve_proof(state.manifest, entry.cluster_id, entry.dissolve_proof)
             return Verdict(is_dissolved=True)
     return judge_statements(state, entry)
 
