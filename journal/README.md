@@ -17,6 +17,7 @@ Models wrote every review here; none is an expert audit.
 - [Fewer bytes and cheaper proofs for a ballot](decisions/ballot-bytes-and-proofs.md)
 - [The cost of a ballot outside consensus](decisions/ballot-cpu.md)
 - [Applying a round as a batch](decisions/batch-application.md)
+- [Batched openings, and each signature once](decisions/batched-openings.md)
 - [Readiness covers the browser certificate](decisions/browser-certificates.md)
 - [Computation in the browser](decisions/browser-computation.md)
 - [A browser as a device](decisions/browser-device.md)
@@ -51,11 +52,13 @@ Models wrote every review here; none is an expert audit.
 - [Erasure-coded evidence](decisions/erasure-coding.md)
 - [Evidence under lying peers](decisions/evidence-integrity.md)
 - [Bounding exposure](decisions/exposure-bound.md)
+- [Standby, claims, ticket lock, roster cache and decline stay](decisions/failover-mechanisms.md)
 - [Fast failure detection against false suspicions](decisions/failure-detection.md)
 - [A device upgrades a fallback that the ledger lacks](decisions/fallbacks-without-a-reserve.md)
 - [One lobby rule in five lines](decisions/five-line-lobby.md)
 - [Forks and deliberate recovery](decisions/forks-and-recovery.md)
 - [Four lobby rules](decisions/four-lobby-rules.md)
+- [The cost of a cast above the socket](decisions/gateway-cost.md)
 - [An event-driven gateway, and the device's failover](decisions/gateway-failover.md)
 - [Forwarding gateways against redirects](decisions/gateway-forwarding.md)
 - [Admission by the grace, and dead paths](decisions/grace-admission.md)
@@ -68,6 +71,8 @@ Models wrote every review here; none is an expert audit.
 - [Direct fan-out or relays](decisions/ledger-fan-out.md)
 - [Elections, rejoin and catch-up](decisions/ledger-recovery.md)
 - [Cheaper rounds: all servers or a fast subset](decisions/ledger-rounds.md)
+- [Load reports, and the feedback loops of an overload](decisions/load-shedding.md)
+- [Rounds on busy servers, and what every server pays](decisions/loaded-rounds.md)
 - [Shortening the wait in the lobby](decisions/lobby-order.md)
 - [Gateway-local clusters](decisions/local-clusters.md)
 - [Only an operator declares evidence lost](decisions/lost-evidence.md)
@@ -94,11 +99,13 @@ Models wrote every review here; none is an expert audit.
 - [What a replica believes](decisions/proved-authority.md)
 - [Several questions, and the rules that decide them](decisions/questions-and-rules.md)
 - [Fetching the highest lock before a recovery](decisions/recovery-lock-transfer.md)
+- [A recovery waits for the trustees' copies](decisions/recovery-waits-for-trustees.md)
 - [The wait through a region's loss](decisions/region-loss.md)
 - [The fixtures of 0.4.0](decisions/release-0.4-fixtures.md)
 - [The time to replay a ledger](decisions/replay-time.md)
 - [Replayed joins](decisions/replayed-joins.md)
 - [Report expiry, and 33 liveness failures](decisions/report-expiry.md)
+- [When the root replaces the reserve](decisions/reserve-turnover.md)
 - [A dropped set is restored, and never summed anew](decisions/restored-sets.md)
 - [Roles on as few servers as the load needs](decisions/roles-on-few-servers.md)
 - [Voting codes and the roll import](decisions/roll-and-codes.md)
@@ -125,12 +132,15 @@ Models wrote every review here; none is an expert audit.
 - [A stronger simulated adversary](decisions/stronger-adversary.md)
 - [A surge at the leader](decisions/surge-at-the-leader.md)
 - [Goodput at five times capacity](decisions/surge-goodput.md)
+- [Suspended machines](decisions/suspended-machines.md)
 - [Claiming tickets before a roster](decisions/ticket-claims.md)
 - [Time by ticks](decisions/ticks.md)
 - [Both bounds of the time](decisions/time-bounds.md)
+- [TLS workers](decisions/tls-workers.md)
 - [Whether aiofastnet and picows are worth their pins](decisions/transport-libraries.md)
 - [Trustees can hold a part of the election key](decisions/trustee-key-part.md)
 - [A trustee is a mirror that derives its duties from the ledger](decisions/trustee.md)
+- [Trustees and mirrors at 350 clusters a second](decisions/trustees-in-a-surge.md)
 - [Two-phase close, and consent to aborts](decisions/two-phase-close.md)
 - [The two-phase commit](decisions/two-phase-commit.md)
 - [Terms that survive a restored disk](decisions/unique-terms.md)
@@ -158,6 +168,7 @@ Models wrote every review here; none is an expert audit.
 - [Smaller storage faults](measurements/storage-observations.md)
 - [The old lobby and the standing cluster on the same traces](measurements/two-lobbies.md)
 - [Comparing latency policies in virtual time](measurements/virtual-latency.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
 
 ## Reviews
 
@@ -186,6 +197,7 @@ Models wrote every review here; none is an expert audit.
 - [Review of rollback reports, mirrors, ticks and lost evidence](reviews/rollbacks-mirrors-and-ticks.md)
 - [Review of endorsed rounds, restored sets, the trustees' key part, the log and the time bounds](reviews/rounds-sets-and-key-part.md)
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
+- [Review of the speed changes of 0.6.0](reviews/speed-changes-0.6.md)
 - [Fresh seeds and planted bugs for the standing cluster](reviews/standing-cluster-seeds.md)
 - [Review of the standing cluster's secrecy and count](reviews/standing-cluster.md)
 - [Tenth review](reviews/tenth-review.md)

@@ -293,7 +293,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
 | K293 | fixed before any release: one unusable deposit cost the last set, and full sets exceeded evidence repair's limit | tests/ledger/test_set_restoration.py; tests/simulation/test_set_evidence_repair.py | [restored-sets](../decisions/restored-sets.md) |
-| K294 | open (xfail): a gateway gets only fallback deposits from its devices | test_fallback_requests.py; tests/protocol/test_depositor.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
+| K294 | fixed by the reserve proof, which does not expire: a gateway got only fallback deposits from its devices | test_fallback_requests.py; tests/protocol/test_depositor.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
 | K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
 | K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
 | K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
@@ -308,7 +308,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K306 | fixed before any release: trustees could not send a request above 16 KiB, so a close hung | tests/server/test_trustee_api.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K308 | fixed before any release: a tick proved a correct clock slow | test_clock_errors.py | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
-| K309 | fixed: one gateway could stall a cast for a whole short grace. One that claims a queue still holds it for 200 s | test_malicious_servers.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
-| K310 | open (xfail): a restored set takes the reserve, and pending fallbacks stay uncounted | seed 21 of the scenario `trustees` | [upgrades-and-restorations](../reviews/upgrades-and-restorations.md) |
-| K311 | open, no test: a cold start waits 60 s for a mirror's offer | seed 9300113 of the scenario `standing`, at f7eb26d | [k311-withdrawn-mirror-offer](k311-withdrawn-mirror-offer.md) |
+| K309 | fixed: one gateway could stall a cast for a whole short grace, also by claiming a queue | test_malicious_servers.py; test_lying_gateway.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
+| K310 | fixed unless the operators waive the trustees: a recovery dropped a set, whose restoration took the reserve | test_recovery_with_trustees.py; test_random_faults.py; test_dropped_sets.py | [recovery-waits-for-trustees](../decisions/recovery-waits-for-trustees.md) |
+| K311 | fixed: a cold start waited 60 s for a mirror's offer | tests/trustee/test_interrupted_offer.py::test_offered_commit_is_adopted_without_the_mirror_if_the_log_has_its_entries | [k311-withdrawn-mirror-offer](k311-withdrawn-mirror-offer.md) |
 | K312 | fixed: members were exposed when a failed coordinator's roster had reached only them | test_server_scenarios.py | [changed-tests-0.6](../reviews/changed-tests-0.6.md) |

@@ -68,3 +68,20 @@ Both counts were exact. In run B every connected voter had a receipt.
 - The sampler read the wrong network interface in these runs, so they have no packet counts. One server, read by hand at 150,000 a minute, had 1,180 packets a second.
 
 **The second question.** Do the assignment by load, the cheaper verification and the fewer packets remove the collapse, and what limits the system then?
+
+## After the assignment by load
+
+Runs C, D and E were at 4150abe, on other machines. Those were slower (a median loop of 92 to 100 ms, against 78 to 83), and the worst tenth lost 30 to 39% of their time to their hosts.
+So they cannot show a gain in CPU time. That commit also replaced the reserve every 30 s, which was reverted.
+
+| Run | Trace | Result |
+| --- | --- | --- |
+| C | As A with 50 s at the first rate, seed 61003 | **No collapse:** the ledger stored 344,000 ballots a minute while 400,000 to 500,000 were offered, and the median server was 92 to 99% busy. The leader stayed. p99 was 5.7 s at 270,000. |
+| D | As B, seed 61004 | p99 3.6 s before the faults, 10.9 s in the 3 s before the region's kill, 7.4 s after it, 7.9 s while it caught up and 7.6 s around the leader's kill. The count was exact. |
+| E | 20,000 reference ballots a minute for 85 s, seed 61005; the largest region killed at 45 s for 25 s | p50 1.94 s and p99 **4.9 s** (target 3); during the fault 2.23 and **5.3 s** (5). 96 ms of server CPU for a ballot, and 63 in the network. The count was exact, and everyone connected had a receipt. |
+
+- **Run C's count was not compared.** Six device hosts were saturated, and we stopped them before their reports. Thousands of their devices were told "closed"; we did not trace how many had started late.
+- In run D one device host ran up to 25 s late, and 28 of its devices were told "closed". Without the five hosts that were over 0.1 s late, the five p99 figures are 3.1, 7.1, 5.1, 5.0 and 5.4 s.
+- Run C's cold start elected server 195, in the worst region. The typical cast at 40,000 a minute then took 1.48 s instead of 1.17.
+- In run E, 99% of the slowest 1% had deposited, mostly without ever getting a roster. They waited about 12 s for a set.
+- At 146,000 a minute a ballot took 67 packets and 138 KB on the servers, sent and received.
