@@ -67,7 +67,7 @@ trustee)
     ;;
 devices)
     if [[ -f $3 ]]; then ln -s "$3" trace.csv; else ruvera trace "${@:3}" --output trace.csv; fi
-    run_and_copy_report simulate --trace trace.csv --shard "$2"
+    run_and_copy_report simulate --trace trace.csv --shard "$2" --workers "$(nproc)"
     ;;
 observer) run_and_copy_report fleet observe "${@:2}" ;;
 *) echo "the role is $1, expected server, trustee, devices or observer" >&2 && exit 2 ;;
