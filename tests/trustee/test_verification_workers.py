@@ -7,8 +7,9 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from ruvera.election.entries import encode_entry
+from ruvera.election.entries import ClusterAborted, encode_entry
 from ruvera.errors import VerificationError
+from ruvera.ledger.rules import judge_entry
 from ruvera.trustee import admissibility_workers, verification_workers
 from ruvera.trustee.admissibility_workers import MIN_TASK_ENTRY_COUNT, open_prevalidator
 from ruvera.trustee.verification_workers import EVIDENCE_NICENESS, VerificationWorkers
@@ -53,3 +54,15 @@ async def test_prevalidation_checks_every_payload(monkeypatch, forged_index):
     with open_prevalidator(ledger.manifest) as prevalidate:
         assert await prevalidate(payloads) == (forged_index is None)
         assert not await prevalidate(payloads[: MIN_TASK_ENTRY_COUNT - 1])
+
+
+@pytest.mark.parametrize("signer_count", [1, 25])
+async def test_prevalidation_never_changes_the_verdict_on_an_abort(monkeypatch, signer_count):
+    monkeypatch.setattr(admissibility_workers, "get_core_count", lambda: 2)
+    ledger = open_ledger(create_test_election(5, 30))
+    cluster_id, proof = ledger.create_dissolve_proof(25, signer_count)
+    ledger.open_cluster(range(25), cluster_id)
+    entry = ClusterAborted(cluster_id, proof)
+    with open_prevalidator(ledger.manifest) as prevalidate:
+        is_prevalidated = await prevalidate([encode_entry(entry)] * MIN_TASK_ENTRY_COUNT)
+    assert judge_entry(ledger.state, entry, is_prevalidated) == judge_entry(ledger.state, entry)

@@ -16,12 +16,12 @@ from ruvera.election.entries import (
     try_decode_entry,
 )
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InvariantError, VerificationError
+from ruvera.errors import InvariantError
 from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.listeners import EntryPublisher
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
-from ruvera.ledger.rules.admissibility import verify_admissibility, verify_dissolution
+from ruvera.ledger.rules.admissibility import is_admissible
 from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import SnapshotWriter
@@ -57,15 +57,7 @@ class ElectionMachine(EntryPublisher):
 
     def is_admissible(self, payload: bytes) -> bool:
         """Return whether `payload` decodes, and passes the checks that `is_prevalidated` skips."""
-        entry = try_decode_entry(payload)
-        if entry is None:
-            return False
-        try:
-            verify_admissibility(self.committed.manifest, entry)
-            verify_dissolution(self.committed.manifest, entry)
-        except VerificationError:
-            return False
-        return True
+        return is_admissible(self.committed.manifest, payload)
 
     def append(
         self,

@@ -8,11 +8,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import lru_cache, partial
 
-from ruvera.election.entries import decode_entry
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.parallel import get_core_count
-from ruvera.errors import VerificationError
-from ruvera.ledger.rules.admissibility import verify_admissibility
+from ruvera.ledger.rules.admissibility import is_admissible
 from ruvera.trustee.ledger_copy import Prevalidator, skip_prevalidation
 from ruvera.trustee.verification_workers import VerificationWorkers
 
@@ -44,9 +42,4 @@ def open_prevalidator(manifest: Manifest) -> Iterator[Prevalidator]:
 
 def _are_admissible(manifest_data: bytes, payloads: Sequence[bytes]) -> bool:
     manifest = _decode_manifest_cached(manifest_data)
-    try:
-        for payload in payloads:
-            verify_admissibility(manifest, decode_entry(payload))
-    except VerificationError:
-        return False
-    return True
+    return all(is_admissible(manifest, payload) for payload in payloads)

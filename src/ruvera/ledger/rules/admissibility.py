@@ -19,6 +19,17 @@ from ruvera.ledger.rules.indexes import verify_indexes
 from ruvera.ledger.rules.statements import verify_statements
 
 
+def is_admissible(manifest: Manifest, payload: bytes) -> bool:
+    """Return whether `payload` decodes, and passes the checks that `is_prevalidated` skips."""
+    try:
+        entry = entries.decode_entry(payload)
+        verify_admissibility(manifest, entry)
+        verify_dissolution(manifest, entry)
+    except VerificationError:
+        return False
+    return True
+
+
 def verify_admissibility(manifest: Manifest, entry: Entry | None) -> None:
     """Check the signatures and points of clusters, deposits, segments, trustees and grace ticks."""
     if isinstance(entry, entries.ClusterOpened):
