@@ -1,17 +1,19 @@
-"""The end of a short grace waits for the casts that the servers have queued."""
+"""The end of a short grace waits for the casts that a majority of the servers have queued."""
+
+from contextlib import nullcontext
 
 import pytest
 
 from ruvera.node.lifecycle.ticker import RESERVED_GRACE_S
-from ruvera.node.server_loads import LoadReport
 from ruvera.node.timing import CAST_DEADLINE_S
 from ruvera.protocol import frames
 from ruvera.runtime import call_periodically
 from tests.simulation.harness.election import RESERVE_SIZE
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
-from tests.simulation.harness.gateways import RawDevice, limit_capacity
+from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
 from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import record_frames
+from tests.simulation.harness.violations import ViolationError
 
 GRACE_S = 15
 
@@ -23,13 +25,10 @@ def grace_s():
 
 def report_backlog(election, servers):
     """Make `servers` report a backlog forever."""
-    set_loads(election, dict.fromkeys(set(range(5)) - set(servers), 0.0))
+    set_loads(election, dict.fromkeys(range(len(election.world.hosts)), 0.0))
     for server in servers:
-        runtime = election.world.hosts[server].program.context.runtime
-        report = LoadReport(0, 0, has_backlog=True)
-        call_periodically(
-            runtime, 1, lambda sender=runtime, x=report: sender.broadcast(range(5), x)
-        )
+        context = election.world.hosts[server].program.context
+        call_periodically(context.runtime, 1, context.loads.record_backlog)
 
 
 def get_remaining_grace_s(election):
@@ -53,6 +52,21 @@ def test_queue_that_outlasts_the_grace_is_served_under_one_leader(election, monk
     assert sum(state.counts) == len(devices) + RESERVE_SIZE
     assert 60 + GRACE_S < state.grace_ended_at_s - state.closes_at_s < 100 + 2 * GRACE_S
     assert state.grace_ticks.list_pauses(state.closes_at_s)[0].started_at_s == state.closes_at_s
+    finish_election(election)
+
+
+@pytest.mark.parametrize(("server_count", "servers"), [(5, [1]), (8, [1, 5]), (8, [0, 1, 2, 3])])
+def test_queues_of_a_minority_move_to_the_other_servers(election, monkeypatch, servers):
+    set_loads(election, dict.fromkeys(range(len(election.world.hosts)), 1.0))
+    limit_capacity(election, monkeypatch, voters_per_s=2)
+    election.schedule_close(delay_s=10)
+    with restrict_gateways(election, servers):
+        devices = election.add_devices(150, spread_s=3)
+        election.world.run_for(10)
+    nodes = election.world.list_programs()
+    assert [index for index, node in enumerate(nodes) if node.gateway.queued_count] == servers
+    wait_for_receipts(election, devices, timeout_s=200)
+    assert not finish_election(election, timeout_s=150)
 
 
 def test_f_servers_cannot_pause_the_grace(election):
@@ -63,9 +77,63 @@ def test_f_servers_cannot_pause_the_grace(election):
     finish_election(election)
 
 
+@pytest.mark.parametrize(
+    ("server_count", "servers"), [(5, [0, 1]), (8, [0, 1, 2, 3]), (13, [0, 1, 2, 3, 5, 6])]
+)
+def test_false_backlog_of_a_minority_moves_no_deadline(election, servers):
+    report_backlog(election, servers)
+    election.schedule_close(delay_s=3)
+    election.world.run_for(3 + GRACE_S + 1)
+    assert all(node.clock.has_grace_expired() for node in election.world.list_programs())
+    finish_election(election)
+    state = election.get_state()
+    assert state.grace_ended_at_s == state.closes_at_s + GRACE_S
+
+
+def test_malicious_server_and_one_queue_admit_no_late_voter(election, monkeypatch):
+    """Servers 0 and 1 are `f + 1`, so they could attest a late cast if they paused alone."""
+    election.malicious_servers = frozenset([0])
+    report_backlog(election, [0])
+    nodes = election.world.list_programs()
+    monkeypatch.setattr(nodes[1].gateway.load.limit, "admits_voter", lambda _: False)
+    monkeypatch.setattr(nodes[1].gateway._scheduler._balancer, "query_peer", lambda: None)
+    election.schedule_close(delay_s=3)
+    RawDevice(election, 1, election.create_hello(100))
+    election.world.run_for(GRACE_S)
+    assert nodes[1].gateway.queued_count == 1
+    election.world.run_for(3 + 1)
+    assert all(node.clock.has_grace_expired() for node in nodes)
+    for server in range(1, 5):
+        device = RawDevice(election, server, election.create_hello(100 + server))
+        election.world.run_for(1)
+        assert isinstance(device.received[0], frames.Refused | frames.RetryAfter)
+    finish_election(election)
+    state = election.get_state()
+    assert state.grace_ended_at_s == state.closes_at_s + GRACE_S
+    assert sum(state.counts) == RESERVE_SIZE
+
+
+@pytest.mark.parametrize(("queue_count", "is_violation"), [(0, True), (2, True), (3, False)])
+def test_time_monitor_allows_a_pause_only_for_the_queues_of_a_majority(
+    election, monkeypatch, queue_count, is_violation
+):
+    for node in election.world.list_programs():
+        node.context.loads.has_backlog = True  # No sample updates it without `set_loads`.
+        monkeypatch.setattr(node.gateway._scheduler._balancer, "query_peer", lambda: None)
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    election.schedule_close(delay_s=3)
+    for server in range(queue_count):
+        RawDevice(election, server, election.create_hello(100 + server))
+    election.world.run_for(3 + GRACE_S + 10)
+    assert get_remaining_grace_s(election) > 0
+    expectation = pytest.raises(ViolationError, match="admitted after their grace")
+    with expectation if is_violation else nullcontext():
+        election.time.check_ticks()
+
+
 @pytest.mark.parametrize("grace_s", [40])
 def test_backlog_pauses_only_the_end_of_the_grace_and_for_five_minutes(election, grace_s):
-    report_backlog(election, [0, 1])
+    report_backlog(election, [0, 1, 2])
     election.schedule_close(delay_s=3)
     election.world.run_for(grace_s + CAST_DEADLINE_S)
     assert get_remaining_grace_s(election) == pytest.approx(RESERVED_GRACE_S, abs=1)

@@ -79,7 +79,7 @@ class ServerLoads:
 
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
     one that a quarter of the servers and more than f reach. `has_stalls` follows the same rule.
-    `has_backlog` needs that many servers in any case, so that all of them agree.
+    `has_backlog` pauses the grace, so it needs a majority of all servers, as the clocks do.
     """
 
     def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
@@ -91,6 +91,7 @@ class ServerLoads:
         self._replica = replica
         self._server_count = server_count = manifest.server_count
         self._min_reporter_count = max(manifest.fault_limit + 1, server_count // 4)
+        self._majority = manifest.clock_majority
         self._interval_s = max(
             MIN_REPORT_INTERVAL_S, server_count / MAX_REPORTS_PER_TICK * TICK_INTERVAL_S
         )
@@ -214,4 +215,4 @@ class ServerLoads:
         stall_count = sum(item.has_stalled for item, _ in self._reports.values())
         self.has_stalls = own_report.has_stalled or stall_count >= self._min_reporter_count
         backlog_count = sum(item.has_backlog for item, _ in self._reports.values())
-        self.has_backlog = backlog_count >= self._min_reporter_count
+        self.has_backlog = backlog_count >= self._majority

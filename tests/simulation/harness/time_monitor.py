@@ -20,6 +20,14 @@ TOLERANCE_S = 5
 MAX_CLOCK_RATE = 1.02
 # After a downtime, a server makes up for the time in which it had not detected it.
 MAX_CORRECTION_S = 4
+# A majority's backlog pauses only the last seconds of the grace, and delays its end only so long.
+PROMISED_RESERVED_GRACE_S = 20
+PROMISED_MAX_BACKLOG_DELAY_S = 300
+# A shorter wait in a queue, or fewer unrecorded deposits, are no backlog.
+MIN_BACKLOG_WAIT_S = 2
+MIN_BACKLOG_DEPOSIT_COUNT = 21
+# A server reports a backlog for 3 s after its end, and the last report expires after 5 s.
+MAX_BACKLOG_AGE_S = 8
 
 
 @dataclass
@@ -40,6 +48,7 @@ class TimeMonitor:
         self._samples = []  # the true time, and the live processes
         self._late_servers = set()
         self._last_admission_s = 0.0
+        self._backlog_times_s = {}  # by honest server, when it last had a backlog
         election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
 
     def check_ticks(self):
@@ -115,6 +124,7 @@ class TimeMonitor:
         """Record the live processes. A step of the clocks needs a sample just before it."""
         world = self._election.world
         time_s, live_processes = world.wall_time_origin_s + world.now_s, []
+        has_majority_backlog = self._count_backlogs() > len(world.hosts) // 2
         for host in self._election.list_honest_hosts():
             if (node := host.program) is None:
                 continue
@@ -134,10 +144,34 @@ class TimeMonitor:
                 self._last_admission_s = time_s
             if time_s > state.closes_at_s and world.now_s - process.down_at_s > MAX_CORRECTION_S:
                 scope = state.closes_at_s, state.recovery_digest
-                process.live_s[scope] += SAMPLE_INTERVAL_S
-                is_late = (
-                    process.live_s[scope] > state.manifest.grace_s * MAX_CLOCK_RATE + TOLERANCE_S
+                grace_s = state.manifest.grace_s
+                may_pause = (
+                    process.live_s[scope] >= grace_s - PROMISED_RESERVED_GRACE_S
+                    and time_s < state.closes_at_s + grace_s + PROMISED_MAX_BACKLOG_DELAY_S
                 )
+                if not (may_pause and has_majority_backlog):
+                    process.live_s[scope] += SAMPLE_INTERVAL_S
+                is_late = process.live_s[scope] > grace_s * MAX_CLOCK_RATE + TOLERANCE_S
                 if is_late and not node.clock.has_grace_expired():
                     self._late_servers.add(host.index)
         self._samples.append((time_s, live_processes))
+
+    def _count_backlogs(self):
+        """Count the malicious servers, and the honest ones with a backlog. No report is read."""
+        now_s = self._election.world.now_s
+        for node in self._election.list_honest_nodes():
+            if _has_backlog(node):
+                self._backlog_times_s[node.context.runtime.server_index] = now_s
+        ages_s = (now_s - time_s for time_s in self._backlog_times_s.values())
+        honest_count = sum(age_s <= MAX_BACKLOG_AGE_S for age_s in ages_s)
+        return honest_count + len(self._election.malicious_servers)
+
+
+def _has_backlog(node):
+    """Return whether casts or deposits wait for the capacity of the live server `node`."""
+    now_s, driver = node.context.runtime.get_monotonic_s(), node.gateway._driver
+    return node.context.replica.is_live and (
+        any(now_s - cast.started_s >= MIN_BACKLOG_WAIT_S for cast in node.gateway._queue)
+        or len(driver.backlog) >= MIN_BACKLOG_DEPOSIT_COUNT
+        or driver._recorder.is_saturated
+    )

@@ -80,7 +80,7 @@ class ElectionClock:
         return max(min(remaining_s, limit_s - self._time.get_passed_time_s()), 0.0)
 
     def is_waiting_for_backlog(self) -> bool:
-        """Return whether the servers' queues pause the grace."""
+        """Return whether a majority's queues pause the grace."""
         return self._ticker.is_waiting_for_backlog()
 
     def has_grace_expired(self) -> bool:

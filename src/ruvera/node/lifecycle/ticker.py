@@ -22,7 +22,7 @@ from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 MAX_TICK_DELAY_S = 15.0
 # Ticks continue for this long after the grace, so that they show the outages that delay the close.
 MAX_OVERTIME_MS = 600_000
-# This much of the grace does not run while the servers have a backlog.
+# This much of the grace does not run while a majority of the servers have a backlog.
 RESERVED_GRACE_S = 2 * timing.DEVICE_TIMEOUT_S
 
 
