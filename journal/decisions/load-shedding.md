@@ -93,7 +93,7 @@ Casts of the first seconds precede any stall and the reserve's proof, and a paus
 
 ## The end of the grace
 
-A queued cast's deposit is in its gateway's memory, and the last 10 s of a grace cannot record an arbitrary number. The grace now stops in its last 20 s while a quarter of the servers report a backlog.
+A queued cast's deposit is in its gateway's memory, and the last 10 s of a grace cannot record an arbitrary number. The grace now stops in its last 20 s while a majority of the servers report a backlog.
 
 | Option | Assessment |
 | --- | --- |
@@ -101,7 +101,7 @@ A queued cast's deposit is in its gateway's memory, and the last 10 s of a grace
 | Admit queued casts after the grace | The ledger cannot tell them from late ones. |
 | **Pause by the common reports** | The ticks record it like an outage, so the result waits a further 60 s. |
 
-The simulation's time monitor knows only outages, so no random scenario has load reports. A backlog on fewer than a quarter of the servers can still outlast a short grace.
+The first rule needed only a quarter of the servers, and so let a minority move the deadline. [The majority's rule](backlog-pause.md) replaced it.
 
 ## Other options, and what failed
 

@@ -16,6 +16,7 @@ against `f` malicious servers, malicious devices and crashes. It took about half
 that is the malicious ones and one overloaded gateway. The pause admits new casts too, since a queued cast may move between gateways.
 Only casts and deposits with a member's signature count as a backlog, so a flood of connections causes one only by delaying those. The age of a queued cast is its device's claim.
 The ticks do not record the cause of a pause, and during one no server holds any pause against the leader.
+The pause has since been changed to [need a majority](../decisions/backlog-pause.md).
 
 `test_former_leader_cannot_resume_a_dropped_log` failed from 5d56a48b on, by timing. Its twentieth device arrived just after the roster of the others, deposited, and waited for a set, as designed.
 
