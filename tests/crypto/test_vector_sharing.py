@@ -25,13 +25,13 @@ def sum_vectors(vectors):
 
 
 class Dealings:
-    """Three dealers who prepared for 7 receivers with the threshold 3."""
+    """Three dealers who prepared for the threshold 3."""
 
     def __init__(self, share_count=7, threshold=3):
         rng = Random(0)
         self.remainders = [generate_scalars(rng, KEY.opening_size) for _ in range(3)]
         dealings = [
-            PreparedPolynomial(KEY, 7, 3, rng).split_remainder(
+            PreparedPolynomial(KEY, 3, rng).split_remainder(
                 remainder, KEY.commit_vector(remainder), share_count, threshold
             )
             for remainder in self.remainders
@@ -79,7 +79,7 @@ def test_receiver_detects_an_invalid_share_and_finds_its_dealer(errors):
 
 def test_consistent_sharing_of_another_remainder_fails_for_every_receiver():
     commitment = KEY.commit_vector([0, 2, 3, 4, 5])
-    polynomial = PreparedPolynomial(KEY, 7, 3, Random(0))
+    polynomial = PreparedPolynomial(KEY, 3, Random(0))
     commitments, shares = polynomial.split_remainder([1, 2, 3, 4, 5], commitment, 7, 3)
     for position, share in enumerate(shares, 1):
         assert not is_valid_partial_sum(
@@ -101,8 +101,19 @@ def test_invalid_partial_sum_neither_displaces_nor_excludes_the_valid_one():
         dealings.collect_sum([(1, invalid[1:])])
 
 
+@pytest.mark.parametrize(("share_count", "threshold"), [(2, 2), (16, 11), (50, 34), (50, 50)])
+def test_largest_coefficients_do_not_carry_between_values(monkeypatch, share_count, threshold):
+    coefficient = [-1 % ORDER] * KEY.opening_size
+    monkeypatch.setattr("ruvera.crypto.vector_sharing.generate_scalars", lambda *_: coefficient)
+    polynomial = PreparedPolynomial(KEY, threshold, Random(0))
+    _, shares = polynomial.split_remainder(coefficient, KEY.election_key, share_count, threshold)
+    for position, share in enumerate(shares, 1):
+        expected = -sum(position**degree for degree in range(threshold)) % ORDER
+        assert sum_shares([share], position, share_count) == [expected] * KEY.opening_size
+
+
 def test_prepared_polynomial_serves_once():
-    polynomial, arguments = PreparedPolynomial(KEY, 7, 3, Random(0)), ([1] * 5, KEY.election_key)
+    polynomial, arguments = PreparedPolynomial(KEY, 3, Random(0)), ([1] * 5, KEY.election_key)
     polynomial.split_remainder(*arguments, 7, 3)
     with pytest.raises(InvariantError, match="already called"):
         polynomial.split_remainder(*arguments, 6, 3)

@@ -51,7 +51,7 @@ def seal_and_split(
     """Prepare a ballot and a polynomial for 20 members, and deal to `member_count` members."""
     rng, constraints = Random(0), layout.constraints
     prepared = PreparedBallot(key, constraints, context, rng)
-    polynomial = PreparedPolynomial(key, 20, THRESHOLDS[20], rng)
+    polynomial = PreparedPolynomial(key, THRESHOLDS[20], rng)
     ballot, remainder = prepared.seal_slots(slot_values)
     commitments, shares = polynomial.split_remainder(
         remainder,

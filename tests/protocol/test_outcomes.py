@@ -4,7 +4,7 @@ import pytest
 
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S, RECENT_RECEIPT_S
 from ruvera.protocol.device_step import Stage
 from ruvera.protocol.outcome import Outcome
 from ruvera.serialization import encode
@@ -93,6 +93,30 @@ def test_receipt_that_a_recovery_may_have_dropped_needs_an_honest_gateway(device
     step = deliver_from_gateways(device, frame, fault_limit)
     assert (step.result, step.retry_after_s) == (None, 0)
     assert deliver_from_gateways(device, frame, fault_limit + 1).result.receipt == receipt
+
+
+@pytest.mark.parametrize(
+    ("age_s", "is_own_ballot", "is_accepted"),
+    [(RECENT_RECEIPT_S - 1, True, True), (RECENT_RECEIPT_S, True, False), (0, False, False)],
+)
+def test_one_gateway_suffices_for_a_recently_sealed_ballot(age_s, is_own_ballot, is_accepted):
+    ledger = create_open_ledger(SERVER_COUNT)
+    voters, device = (
+        start_voters(ledger, range(12)),
+        (sealer := LocalVoter(ledger, 0)).load_device(),
+    )
+    state = device.cast(1).state
+    if is_own_ballot:
+        # A copy deals, so that `device` has no seat, as after a deposit.
+        voters[0] = LocalVoter(ledger, 0)
+        voters[0].state = state
+        voters[0].cast_ballot(None)
+    cluster = ScriptedCluster(voters)
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    sealer.wall_time_s += age_s
+    step = deliver_from_gateways(device, frames.Counted(create_receipt(ledger, 0)), 1)
+    assert (step.result is not None, step.needs_agreement) == (is_accepted, not is_accepted)
 
 
 def test_gateways_must_agree_on_the_entry_of_a_receipt():

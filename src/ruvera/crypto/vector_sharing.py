@@ -6,12 +6,19 @@ weight of p, so all shares add up to the remainder. A partial sum is a receiver'
 several dealers, without the weight. Any `threshold` partial sums determine the sum of remainders.
 """
 
-from collections.abc import Iterable, Sequence
-from operator import mul
+import struct
+from collections.abc import Iterable, Iterator, Sequence
 from random import Random
 
 from ruvera.crypto.commitments import CommitmentKey, Opening
-from ruvera.crypto.group import ORDER, Point, decode_scalars, generate_scalars, sum_points
+from ruvera.crypto.group import (
+    ORDER,
+    SCALAR_SIZE,
+    Point,
+    decode_scalars,
+    generate_scalars,
+    sum_points,
+)
 from ruvera.crypto.sharing import (
     compute_inverse_lagrange_weights,
     compute_lagrange_weights,
@@ -22,18 +29,18 @@ from ruvera.errors import InvariantError
 
 
 class PreparedPolynomial:
-    """The random coefficients of one dealing, evaluated for an expected number of receivers.
+    """The random coefficients of one dealing, with commitments for an expected `threshold`.
 
     Never persist or copy it. Two dealings from one instance would reveal their difference.
     """
 
-    def __init__(self, key: CommitmentKey, share_count: int, threshold: int, rng: Random) -> None:
+    def __init__(self, key: CommitmentKey, threshold: int, rng: Random) -> None:
         self._key = key
         self._rng = rng
         self._coefficients: list[Opening] = []
         self._commitments: list[Point] = []
         self._is_used = False
-        self._evaluate_coefficients(share_count, threshold)
+        self._draw_coefficients(threshold)
 
     def split_remainder(
         self, remainder: Opening, commitment: Point, share_count: int, threshold: int
@@ -42,28 +49,42 @@ class PreparedPolynomial:
         if self._is_used:
             raise InvariantError("split_remainder was already called for this PreparedPolynomial")
         self._is_used = True
-        if (share_count, threshold) != self._parameters:
-            self._evaluate_coefficients(share_count, threshold)
+        self._draw_coefficients(threshold)
         weights = compute_lagrange_weights(_list_positions(share_count))
+        rows = _evaluate_vectors(self._coefficients[: threshold - 1], share_count)
         shares: list[Opening] = [
             [weight * (item + offset) % ORDER for item, offset in zip(remainder, row, strict=True)]
-            for weight, row in zip(weights, self._offsets, strict=True)
+            for weight, row in zip(weights, rows, strict=True)
         ]
         return [commitment, *self._commitments[: threshold - 1]], shares
 
-    def _evaluate_coefficients(self, share_count: int, threshold: int) -> None:
-        """Draw the missing coefficients, and compute f(p) - f(0) for each position p."""
+    def _draw_coefficients(self, threshold: int) -> None:
+        """Draw the coefficients that are missing for `threshold`, and commit to them."""
         if threshold < 2:
             raise ValueError(f"threshold must be at least 2, got {threshold}")
         while len(self._coefficients) < threshold - 1:
             self._coefficients.append(generate_scalars(self._rng, self._key.opening_size))
             self._commitments.append(self._key.commit_vector(self._coefficients[-1]))
-        columns = list(zip(*self._coefficients[: threshold - 1], strict=True))
-        self._parameters = share_count, threshold
-        self._offsets = []
-        for position in _list_positions(share_count):
-            powers = [position**degree for degree in range(1, threshold)]
-            self._offsets.append([sum(map(mul, powers, column)) for column in columns])
+
+
+def _evaluate_vectors(coefficients: Sequence[Opening], share_count: int) -> Iterator[Iterable[int]]:
+    """Yield the unreduced f(p) - f(0) for each position p, given `coefficients` from degree 1 up.
+
+    Each vector is packed into one integer, with fields so wide that no carry leaves one. A step of
+    Horner's method is then one operation for the whole vector.
+    """
+    growth = len(coefficients) * share_count ** len(coefficients)
+    field_size = SCALAR_SIZE + (growth.bit_length() + 7) // 8
+    layout = struct.Struct(f"{field_size}s" * len(coefficients[0]))
+    packed_vectors = [
+        int.from_bytes(b"".join([item.to_bytes(field_size) for item in vector]))
+        for vector in reversed(coefficients)
+    ]
+    for position in _list_positions(share_count):
+        value = 0
+        for vector in packed_vectors:
+            value = (value + vector) * position
+        yield map(int.from_bytes, layout.unpack(value.to_bytes(layout.size)))
 
 
 def sum_shares(shares: Iterable[Opening], position: int, share_count: int) -> Opening:

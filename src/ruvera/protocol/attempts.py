@@ -54,6 +54,7 @@ def create_seat(
     manifest: Manifest,
     election_key: Point,
     attempt: Attempt,
+    signing_key: SigningKey,
     cipher: StateCipher,
     roster: frames.Roster,
     split_remainder: Callable[[ShareExchange, Opening], tuple[bytes, list[Opening]]],
@@ -79,7 +80,7 @@ def create_seat(
     digest = compute_deal_digest(
         cluster.cluster_id, position, compute_coefficients_digest(commitments, shares_digest)
     )
-    signature = SigningKey(attempt.signing_seed).sign(digest)
+    signature = signing_key.sign(digest)
     deal = frames.Deal(cluster.cluster_id, commitments, ciphertexts, signature)
     return Seat(cluster, position, pair_keys, deal)
 
@@ -93,9 +94,7 @@ def split_ballot(
 ) -> tuple[bytes, list[Opening]]:
     """Return the commitments and the shares. Without `polynomial`, the coefficients are new."""
     cluster = exchange.cluster
-    polynomial = polynomial or PreparedPolynomial(
-        exchange.key, cluster.size, cluster.threshold, rng
-    )
+    polynomial = polynomial or PreparedPolynomial(exchange.key, cluster.threshold, rng)
     commitment = decode_remainder_commitment(exchange.manifest.layout.constraints, ballot)
     commitments, shares = polynomial.split_remainder(
         remainder, commitment, cluster.size, cluster.threshold

@@ -75,10 +75,10 @@ def split_deposit(
     manifest: Manifest, election_key: Point, join: Join, remainder: Opening, rng: Random
 ) -> tuple[list[Point], list[Opening]]:
     """Return the commitments and the trustees' shares of `remainder`, under a new polynomial."""
-    parameters = len(manifest.trustees), manifest.release_threshold
-    polynomial = PreparedPolynomial(get_ballot_key(manifest, election_key), *parameters, rng)
+    threshold = manifest.release_threshold
+    polynomial = PreparedPolynomial(get_ballot_key(manifest, election_key), threshold, rng)
     commitment = decode_remainder_commitment(manifest.layout.constraints, join.ballot)
-    return polynomial.split_remainder(remainder, commitment, *parameters)
+    return polynomial.split_remainder(remainder, commitment, len(manifest.trustees), threshold)
 
 
 def create_deposit(

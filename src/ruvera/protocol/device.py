@@ -71,6 +71,7 @@ class Device:
             stored_state, manifest, credential.voter_index, self._cipher
         )
         self._prepared_join: PreparedJoin | None = None
+        self._signing_key: SigningKey | None = None
         self._prepared_polynomial: PreparedPolynomial | None = None
         self._claims = claims = ServerClaims(manifest)
         self._clock = clock = CastClock(self._state)
@@ -249,7 +250,7 @@ class Device:
             response_time_ms,
             earlier_wait_ms=round(1000 * wait_s),
             seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
-            gateway_signature=SigningKey(attempt.signing_seed).sign(gateway_digest),
+            gateway_signature=self._get_signing_key().sign(gateway_digest),
             deposit_kind=self._depositor.kind,
         )
         return encode(hello)
@@ -334,6 +335,13 @@ class Device:
             raise InvariantError("the device has no cast in progress")
         return self._state.attempt
 
+    def _get_signing_key(self) -> SigningKey:
+        """Return the current attempt's key, which is expanded from its seed only once."""
+        seed = self._get_attempt().signing_seed
+        if self._signing_key is None or self._signing_key.seed != seed:
+            self._signing_key = SigningKey(seed)
+        return self._signing_key
+
     def _get_election_key(self) -> Point:
         if self._tracker.election_key is None:
             raise InvariantError("the device has no election key")
@@ -375,12 +383,13 @@ class Device:
     def _create_attempt(self, election_key: Point, slots: bytes) -> Attempt:
         state = self._state
         prepared = self._prepared_join or self._prepare_join(election_key)
-        self._prepared_join = None
+        self._prepared_join, self._signing_key = None, prepared.signing_key
         attempt = create_attempt(
             self._manifest, self._voter_key, self._cipher, state, prepared, slots
         )
         state.attempt_count += 1
         digest = compute_commitment_digest(attempt.join.ballot)
+        self._tracker.sealed_at_s[digest] = self.wall_clock()
         state.cast_digests += (digest,)
         state.commitment_digests += (digest,)
         return attempt
@@ -417,6 +426,7 @@ class Device:
             self._manifest,
             election_key,
             attempt,
+            self._get_signing_key(),
             self._cipher,
             roster,
             self._split_ballot,
@@ -444,7 +454,7 @@ class Device:
         manifest = self._manifest
         key = get_ballot_key(manifest, self._get_election_key())
         exchange = ShareExchange(manifest, key, seat.cluster, seat.position, seat.pair_keys)
-        member = Member(manifest, seat, exchange, SigningKey(attempt.signing_seed))
+        member = Member(manifest, seat, exchange, self._get_signing_key())
         reply = member.answer_request(request)
         return Step(encode(self._state), () if reply is None else (encode(reply),))
 

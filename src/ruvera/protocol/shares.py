@@ -29,7 +29,7 @@ def prepare_polynomial(manifest: Manifest, election_key: Point, rng: Random) -> 
     """Return the coefficients of one deal. They serve a roster of any size."""
     key = get_ballot_key(manifest, election_key)
     threshold = compute_threshold(EXPECTED_CLUSTER_SIZE)
-    return PreparedPolynomial(key, EXPECTED_CLUSTER_SIZE, threshold, rng)
+    return PreparedPolynomial(key, threshold, rng)
 
 
 def get_share(shares: bytes, index: int, share_size: int) -> bytes:

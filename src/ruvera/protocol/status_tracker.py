@@ -55,6 +55,7 @@ class StatusTracker:
         self.election_key: Point | None = None
         self.closes_at_s: float = manifest.closes_at_s
         self.dealt_at_s = self.receipt_at_s = -inf
+        self.sealed_at_s: dict[bytes, float] = {}  # By the digest of the ballot's commitment.
         self._manifest = manifest
         self._voter_key = voter_key
         self._state = state
@@ -204,8 +205,11 @@ class StatusTracker:
     def _confirm_receipt(self, details: ReceiptDetails) -> bool:
         """Count one server's receipt, and return whether the ledger has recently held its entry.
 
-        A receipt that a recovery has dropped still verifies. That of a recent deal is new.
+        A receipt that a recovery has dropped still verifies. That of a recent deal is new, and so
+        is one with the random commitment of a recently sealed ballot.
         """
+        if self._clock.is_recent(self.sealed_at_s.get(details.commitment_digest, -inf)):
+            return True
         attempt = self._state.attempt
         seat = None if attempt is None else attempt.seat
         is_recent = self._clock.is_recent(self.dealt_at_s)

@@ -1,6 +1,6 @@
 /** The state machine of a voter's device: a port of `ruvera.protocol.device`. */
 
-import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
+import { bytesToHex, EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
@@ -440,7 +440,9 @@ export class Device {
       this.#tracker.slotValues,
     );
     state.attempt_count += 1;
-    state.cast_digests.push(computeCommitmentDigest(attempt.join.ballot));
+    const digest = computeCommitmentDigest(attempt.join.ballot);
+    this.#tracker.sealedAtMs.set(bytesToHex(digest), Date.now());
+    state.cast_digests.push(digest);
     return attempt;
   }
 

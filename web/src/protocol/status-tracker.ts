@@ -46,6 +46,8 @@ export class StatusTracker {
   slotValues: number[] | null = null;
   closesAtS: number;
   dealtAtMs = -Infinity;
+  /** By the digest of the ballot's commitment, in hexadecimal. */
+  readonly sealedAtMs = new Map<string, number>();
 
   constructor(
     private readonly manifest: Manifest,
@@ -196,9 +198,11 @@ export class StatusTracker {
   /**
    * Counts one server's receipt, and returns whether the ledger has recently held its entry.
    *
-   * A receipt that a recovery has dropped still verifies. That of a recent deal is new.
+   * A receipt that a recovery has dropped still verifies. That of a recent deal is new, and so is
+   * one with the random commitment of a recently sealed ballot.
    */
-  #confirmReceipt({ clusterId, ledgerIndex }: ReceiptDetails): boolean {
+  #confirmReceipt({ clusterId, commitmentDigest, ledgerIndex }: ReceiptDetails): boolean {
+    if (isRecent(this.sealedAtMs.get(bytesToHex(commitmentDigest)) ?? -Infinity)) return true;
     const seat = this.state.attempt?.seat;
     if (seat && equalBytes(seat.cluster.clusterId, clusterId) && isRecent(this.dealtAtMs))
       return true;
