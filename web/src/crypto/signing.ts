@@ -2,7 +2,29 @@
 
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { VerificationError } from "../errors.ts";
-import type { KeyPair } from "./key-pair.ts";
+import { importKeyPair, type KeyPair } from "./key-pair.ts";
+
+// Both are indexed by the array's identity, so an imported key is released with its bytes.
+const signingKeys = new WeakMap<Uint8Array, Promise<KeyPair>>();
+const verifyingKeys = new WeakMap<Uint8Array, Promise<CryptoKey | null>>();
+
+/** Returns the key pair of `seed`, which must never be modified. */
+export function getSigningKey(seed: Uint8Array): Promise<KeyPair> {
+  const key = signingKeys.get(seed) ?? importKeyPair("Ed25519", seed);
+  signingKeys.set(seed, key);
+  return key;
+}
+
+/** Returns null if WebCrypto cannot import `publicKey`, which must never be modified. */
+export function getVerifyingKey(publicKey: Uint8Array): Promise<CryptoKey | null> {
+  const key =
+    verifyingKeys.get(publicKey) ??
+    crypto.subtle
+      .importKey("raw", publicKey.slice(), "Ed25519", false, ["verify"])
+      .catch(() => null);
+  verifyingKeys.set(publicKey, key);
+  return key;
+}
 
 export async function signMessage(
   { privateKey }: KeyPair,
@@ -18,9 +40,7 @@ export async function verifySignature(
   message: Uint8Array,
   signature: Uint8Array,
 ): Promise<void> {
-  const key = await crypto.subtle
-    .importKey("raw", publicKey.slice(), "Ed25519", false, ["verify"])
-    .catch(() => null);
+  const key = await getVerifyingKey(publicKey);
   let isValid: boolean;
   try {
     isValid = key

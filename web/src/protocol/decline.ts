@@ -1,8 +1,7 @@
 /** A device's answer to a second roster of its join: a port of `ruvera.protocol.decline`. */
 
 import { equalBytes } from "../bytes.ts";
-import { importKeyPair } from "../crypto/key-pair.ts";
-import { signMessage } from "../crypto/signing.ts";
+import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import { computeClusterId, computeDissolveDigest, type RosterKeys } from "../election/cluster.ts";
 import { VerificationError } from "../errors.ts";
 import type { Attempt } from "./device-state.ts";
@@ -20,7 +19,7 @@ export async function declineRoster(
   }
   const position = keys.signingKeys.findIndex((key) => equalBytes(key, join.header.signingKey)) + 1;
   if (!position) throw new VerificationError("the roster does not contain this device's join");
-  const signingKey = await importKeyPair("Ed25519", signingSeed);
+  const signingKey = await getSigningKey(signingSeed);
   const signature = await signMessage(signingKey, computeDissolveDigest(clusterId));
   return { tag: "dissolve", clusterId, keys, signature: { position, signature } };
 }

@@ -6,10 +6,9 @@ import { encryptOnce } from "../crypto/channel.ts";
 import type { Opening } from "../crypto/commitments.ts";
 import { decodePoint, encodePoint, encodeScalars, generateScalar } from "../crypto/group.ts";
 import { hashFields } from "../crypto/hashing.ts";
-import { importKeyPair } from "../crypto/key-pair.ts";
 import { multiplyBase, proveKnowledge } from "../crypto/schnorr.ts";
 import { computeShares } from "../crypto/sharing.ts";
-import { signMessage } from "../crypto/signing.ts";
+import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import type { ElectionContext } from "./context.ts";
 import type { Attempt } from "./device-state.ts";
 import { computeJoinId } from "./digests.ts";
@@ -40,7 +39,7 @@ export async function upgradeDeposit(
   signingSeed: Uint8Array,
 ): Promise<Deposit> {
   const fields = { ...fallback.public, isExclusive: true };
-  const signingKey = await importKeyPair("Ed25519", signingSeed);
+  const signingKey = await getSigningKey(signingSeed);
   const signature = await signMessage(signingKey, computeDepositDigest(manifestDigest, fields));
   return { ...fallback, public: { ...fields, signature } };
 }
@@ -85,7 +84,7 @@ export class PreparedDeposit {
       ephemeralProof: proveKnowledge(hashFields("deposit-key", joinId), ephemeralKey, secret),
       shareDigests: concatBytes(...shares.map((item) => hashFields("deposit-share-digest", item))),
     };
-    const signingKey = await importKeyPair("Ed25519", signingSeed);
+    const signingKey = await getSigningKey(signingSeed);
     const signature = await signMessage(signingKey, computeDepositDigest(digest, fields));
     return { tag: "deposit", public: { ...fields, signature }, shares: concatBytes(...shares) };
   }

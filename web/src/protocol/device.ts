@@ -3,8 +3,7 @@
 import { bytesToHex, EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
-import { importKeyPair } from "../crypto/key-pair.ts";
-import { signMessage } from "../crypto/signing.ts";
+import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import { encodeAnswers } from "../election/ballot-layout.ts";
 import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
@@ -49,9 +48,10 @@ import {
 } from "./frames.ts";
 import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
-import { deriveCluster } from "./roster.ts";
+import { hashRoster } from "./roster.ts";
 import { ServerClaims } from "./server-claims.ts";
 import { StatusTracker } from "./status-tracker.ts";
+import { warmUpCast } from "./warm-up.ts";
 import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
@@ -75,6 +75,7 @@ export class Device {
   readonly #tracker: StatusTracker;
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #preparedJoin: PreparedJoin | null = null;
+  #isWarm = false;
   #responseTimeMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
@@ -226,6 +227,9 @@ export class Device {
       this.#preparedJoin = await prepareJoin(this.#election, this.credential.voterIndex);
     } else if (this.#election && !this.#depositor.prepared && !this.#state.deposit) {
       this.#depositor.prepareDeposit(this.#election);
+    } else if (this.#election && !this.#isWarm && !this.isActive) {
+      this.#isWarm = true;
+      await warmUpCast(this.manifest);
     } else {
       return this.#election?.precomputeCoefficient() ?? false;
     }
@@ -276,7 +280,7 @@ export class Device {
     this.#depositor.isProofDue = true;
     const { attempt } = this.#state;
     if (!attempt) throw new Error("the device has no cast in progress");
-    const signingKey = await importKeyPair("Ed25519", attempt.signingSeed);
+    const signingKey = await getSigningKey(attempt.signingSeed);
     const gatewayDigest = computeGatewayDigest(this.manifest.digest, this.gatewayName);
     const earlierWaitMs = this.getCastDurationMs();
     const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#tracker.dealtAtMs, 0));
@@ -477,15 +481,15 @@ export class Device {
   }
 
   async #handleRoster(election: ElectionContext, attempt: Attempt, roster: Roster): Promise<Step> {
-    const cluster = deriveCluster(this.manifest, roster);
+    const hashedRoster = hashRoster(this.manifest, roster);
     if (attempt.seat) {
-      if (!equalBytes(attempt.seat.cluster.clusterId, cluster.clusterId)) {
+      if (!equalBytes(attempt.seat.cluster.clusterId, hashedRoster.cluster.clusterId)) {
         throw new VerificationError("the server sent a second roster for one join");
       }
       return { frame: attempt.seat.deal };
     }
     const secrets = await decryptSecrets(this.credential, attempt.encryptedSecrets);
-    attempt.seat = await createSeat(election, attempt, secrets, roster, cluster);
+    attempt.seat = await createSeat(election, attempt, secrets, roster, hashedRoster);
     attempt.encryptedSecrets = EMPTY_BYTES;
     this.#tracker.dealtAtMs = Date.now();
     this.#claims.clear(); // An earlier refusal says nothing about this seat.
@@ -502,7 +506,7 @@ export class Device {
       throw new VerificationError("the frame is for a cluster that this device has not dealt in");
     }
     if (request.tag === "excluded") return this.#handleExclusion(seat, request);
-    const member = new Member(election, seat, await importKeyPair("Ed25519", signingSeed));
+    const member = new Member(election, seat, await getSigningKey(signingSeed));
     const frame = await member.answerRequest(request);
     return { state: encodeDeviceState(this.#state), frame };
   }

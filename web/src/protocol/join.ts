@@ -5,7 +5,7 @@ import { PreparedBallot } from "../crypto/ballot.ts";
 import type { Opening } from "../crypto/commitments.ts";
 import { decodeScalars, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
-import { signMessage } from "../crypto/signing.ts";
+import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import type { Credential } from "../election/credentials.ts";
 import type { Manifest } from "../election/manifest.ts";
 import type { ElectionContext } from "./context.ts";
@@ -23,7 +23,7 @@ export async function prepareJoin(election: ElectionContext, voterIndex: number)
   const startMs = performance.now();
   const signingSeed = randomBytes(32);
   const exchangeSeed = randomBytes(32);
-  const signingKey = (await importKeyPair("Ed25519", signingSeed)).publicKey;
+  const signingKey = (await getSigningKey(signingSeed)).publicKey;
   const exchangeKey = (await importKeyPair("X25519", exchangeSeed)).publicKey;
   const proofContext = computeBallotContext(manifest.digest, voterIndex, signingKey);
   const preparedBallot = new PreparedBallot(commitmentKey, constraints, proofContext);

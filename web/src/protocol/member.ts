@@ -4,8 +4,8 @@ import { areArraysEqual } from "../arrays.ts";
 import { EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import { computeRemainderCommitment } from "../crypto/ballot.ts";
 import { encodePoint, encodeScalars } from "../crypto/group.ts";
-import { importKeyPair, type KeyPair } from "../crypto/key-pair.ts";
-import { signMessage } from "../crypto/signing.ts";
+import type { KeyPair } from "../crypto/key-pair.ts";
+import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import { verifyServerSignatures } from "../election/checkpoint.ts";
 import { computeDissolveDigest } from "../election/cluster.ts";
 import { VerificationError } from "../errors.ts";
@@ -31,8 +31,8 @@ import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
 import { verifyReserveProof } from "./reserve-proof.ts";
 import {
-  type Cluster,
   getClusterSize,
+  type HashedRoster,
   verifyCertificate,
   verifyMembers,
   verifySet,
@@ -48,18 +48,14 @@ export async function createSeat(
   attempt: Attempt,
   secrets: Uint8Array,
   roster: Roster,
-  cluster: Cluster,
+  { cluster, joinIds }: HashedRoster,
 ): Promise<Seat> {
   const { manifest } = election;
   const joinId = computeJoinId(manifest.digest, attempt.join.header);
-  const position =
-    1 +
-    roster.members.findIndex(({ header }) =>
-      equalBytes(computeJoinId(manifest.digest, header), joinId),
-    );
+  const position = 1 + joinIds.findIndex((item) => equalBytes(item, joinId));
   if (position === 0) throw new VerificationError("the roster does not contain this device's join");
   await Promise.all([
-    verifyMembers(manifest, roster),
+    verifyMembers(manifest, roster, joinIds),
     verifyReserveProof(manifest, roster.reserveProof),
   ]);
   const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
@@ -74,7 +70,7 @@ export async function createSeat(
   const { commitments, shares } = await exchange.dealShares(remainder, pairSecrets);
   const sharesDigest = computeSharesDigest(shares);
   const digest = computeDealDigest(cluster.clusterId, position, commitments, sharesDigest);
-  const signature = await signMessage(await importKeyPair("Ed25519", attempt.signingSeed), digest);
+  const signature = await signMessage(await getSigningKey(attempt.signingSeed), digest);
   return {
     cluster,
     position,

@@ -1,7 +1,7 @@
 /** The rules for a roster, a set, a certificate and a dissolve proof. */
 
 import type * as z from "zod/mini";
-import { hasDuplicates, isStrictlyAscending } from "../arrays.ts";
+import { hasDuplicates, isStrictlyAscending, zipArrays } from "../arrays.ts";
 import { concatBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { verifySignature } from "../crypto/signing.ts";
@@ -33,8 +33,14 @@ export function getClusterSize(cluster: Cluster): number {
   return cluster.keys.signingKeys.length;
 }
 
-/** Returns the cluster of `roster`, if it has enough distinct, unexposed voters. */
-export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
+/** A roster's cluster, and the join ID of each member. */
+export interface HashedRoster {
+  cluster: Cluster;
+  joinIds: Uint8Array[];
+}
+
+/** Returns the digests of `roster`, if it has enough distinct, unexposed voters. */
+export function hashRoster(manifest: Manifest, roster: Roster): HashedRoster {
   const headers = roster.members.map((member) => member.header);
   if (headers.length < MIN_SET_SIZE) {
     throw new VerificationError(
@@ -47,30 +53,34 @@ export function deriveCluster(manifest: Manifest, roster: Roster): Cluster {
   if (headers.some((header) => header.exposureCount > 0)) {
     throw new VerificationError("roster lists an exposed voter");
   }
-  const joinIds = concatBytes(...headers.map((header) => computeJoinId(manifest.digest, header)));
+  const joinIds = headers.map((header) => computeJoinId(manifest.digest, header));
   const signatures = concatBytes(...headers.map((header) => header.signature));
   const keys = {
-    rosterDigest: hashFields("roster", roster.nonce, joinIds, signatures),
+    rosterDigest: hashFields("roster", roster.nonce, concatBytes(...joinIds), signatures),
     signingKeys: headers.map((header) => header.signingKey),
   };
   const threshold = computeThreshold(headers.length);
-  return { clusterId: computeClusterId(manifest.digest, keys), keys, threshold };
+  const clusterId = computeClusterId(manifest.digest, keys);
+  return { cluster: { clusterId, keys, threshold }, joinIds };
 }
 
 /**
  * Verifies that every member of `roster` has a proven key and signed its header.
- * The voters must be distinct, which `deriveCluster` checks.
+ * The voters must be distinct, which `hashRoster` checks when it returns `joinIds`.
  */
-export async function verifyMembers(manifest: Manifest, roster: Roster): Promise<void> {
+export async function verifyMembers(
+  manifest: Manifest,
+  roster: Roster,
+  joinIds: readonly Uint8Array[],
+): Promise<void> {
   const voterKeys = new Map(roster.members.map((item) => [item.header.voterIndex, item.voterKey]));
   await verifyMemberKeys(manifest, voterKeys, roster.rollProof, roster.grants);
   await Promise.all(
-    roster.members.map(async ({ header, voterKey }) => {
-      const joinId = computeJoinId(manifest.digest, header);
-      await verifyNamed(`join of voter ${header.voterIndex}`, () =>
+    zipArrays(roster.members, joinIds).map(([{ header, voterKey }, joinId]) =>
+      verifyNamed(`join of voter ${header.voterIndex}`, () =>
         verifySignature(voterKey, joinId, header.signature),
-      );
-    }),
+      ),
+    ),
   );
 }
 
