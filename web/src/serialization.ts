@@ -25,11 +25,12 @@ export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape:
   const record = z.custom<Value>(
     (value) => value instanceof Object && names.every((name) => name in value),
   );
-  return z.codec(fields, record, {
+  const codec = z.codec(fields, record, {
     decode: (values) =>
       Object.fromEntries(names.map((name, index) => [name, values[index]])) as Value,
     encode: (value) => names.map((name) => value[name]) as [unknown],
   });
+  return Object.assign(codec, { shape });
 }
 
 /** Defines a decoder of a record's first fields, which ignores those that follow. */

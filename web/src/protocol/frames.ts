@@ -217,13 +217,22 @@ const DeviceFrame = z.union([
 ]);
 export type DeviceFrame = z.output<typeof DeviceFrame>;
 
+const SCHEMAS_BY_TAG = new Map<unknown, z.ZodMiniType<ServerFrame>>(
+  ServerFrame.def.options.map((schema) => [schema.shape.tag.def.values[0], schema]),
+);
+/** Equals ServerFrame, but a union would parse the frame with every earlier schema too. */
+const TaggedServerFrame = z.pipe(
+  z.array(z.unknown()),
+  z.transform((fields) => (SCHEMAS_BY_TAG.get(fields[0]) ?? ServerFrame).parse(fields)),
+);
+
 export function decodeServerFrame(data: Uint8Array): ServerFrame {
   if (data.length > MAX_SERVER_FRAME_BYTES) {
     throw new VerificationError(
       `server frame has ${data.length} bytes, expected at most ${MAX_SERVER_FRAME_BYTES}`,
     );
   }
-  return decodeMessage(ServerFrame, data, "server frame");
+  return decodeMessage(TaggedServerFrame, data, "server frame");
 }
 
 export function encodeDeviceFrame(frame: DeviceFrame): Uint8Array {
