@@ -215,7 +215,8 @@ def test_trustee_cannot_replace_later_deposits_by_an_unconfirmed_set(election, i
     assert wait_for_counts(election, election.trustees[3 * is_checked :]) == (0, 12)
 
 
-def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks(election):
+def deposit_beside_a_dropped_set(election):
+    """Drop a counted set, keep its 12 deposits, and let 3 more members deposit."""
     for trustee in election.trustees:
         trustee.crash()
     add_depositors(election, 12)
@@ -225,6 +226,25 @@ def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fall
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     recover_from_snapshots(election, snapshots)
     election.wait_for_devices(election.add_leaving_devices(3, rtt_ms=70.0, choice=NO))
+
+
+class UncountedDepositsError(Exception):
+    """The result lacks the ballots of members who had the proof of a deposit."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UncountedDepositsError, reason="K310: a restored set takes the reserve"
+)
+def test_later_fallback_depositors_are_counted_beside_a_restored_set(election):
+    deposit_beside_a_dropped_set(election)
+    counts = wait_for_counts(election, election.trustees)
+    if counts == (12, 0):
+        raise UncountedDepositsError
+    assert counts == (12, 3)
+
+
+def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks(election):
+    deposit_beside_a_dropped_set(election)
     assert wait_for_counts(election, election.trustees) == (12, 0)
     reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
     assert reasons == [UncountedReason.WAITING] * 3

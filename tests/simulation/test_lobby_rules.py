@@ -1,5 +1,7 @@
 """The lobby under bursts, stops and faults of traffic. Times are virtual."""
 
+from statistics import mean
+
 import pytest
 from msgspec.structs import replace
 
@@ -20,6 +22,9 @@ from tests.simulation.harness.scenarios import (
     join_lobby,
     reload_page,
 )
+
+# At 200 casts a minute, the time to fill the smallest roster and to finish its cluster.
+ROSTER_LATENCY_S = 0.3 * MIN_ROSTER_SIZE + 1
 
 
 def list_wait_reasons(election):
@@ -51,10 +56,27 @@ def test_repeated_bursts_are_answered_within_five_seconds(election):
     assert_counted(election, election.devices)
 
 
-def test_two_hundred_voters_a_minute_have_receipts_within_one_roster(election):
-    devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
+@pytest.mark.parametrize("region", range(4))
+def test_two_hundred_voters_a_minute_have_receipts_within_one_roster(election, region):
+    """The region determines the coordinator, and the root lobby does not move."""
+    placement = election.list_honest_nodes()[0].placement
+    turn = placement.get_turn()
+    devices = add_steady_traffic(election, 60, interval_s=0.3, region=region)
     wait_for_receipts(election, devices)
-    assert max(item.finish_s - item.row.arrival_s for item in devices) < 0.3 * MIN_ROSTER_SIZE + 1
+    assert placement.get_turn() == turn
+    assert max(item.finish_s - item.row.arrival_s for item in devices) < ROSTER_LATENCY_S
+
+
+def test_two_hundred_voters_a_minute_of_all_regions_fill_consecutive_rosters(election):
+    """The root lobby moves twice, which can delay a roster by up to two ticks."""
+    devices = add_steady_traffic(election, 260, interval_s=0.3)[:240]
+    wait_for_receipts(election, devices)
+    rosters = [sorted(entry.voter_indexes) for entry in list_entries(election, ClusterOpened)]
+    assert rosters[:20] == [
+        list(range(x, x + MIN_ROSTER_SIZE)) for x in range(0, 240, MIN_ROSTER_SIZE)
+    ]
+    latencies_s = [item.finish_s - item.row.arrival_s for item in devices[::MIN_ROSTER_SIZE]]
+    assert mean(latencies_s) < ROSTER_LATENCY_S and max(latencies_s) < ROSTER_LATENCY_S + 0.3
 
 
 def test_slow_devices_in_heavy_traffic_deposit_and_delay_no_roster(election):

@@ -142,6 +142,16 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
         devices = election.add_devices(24)
         election.world.run_for(20)
         wait_for_receipts_or_deposits(election, devices)
+        attacker = election.attackers[FOLLOWER]
+
+        def submit_false_entries(entry_types):
+            """The attacker's own random choice of types can omit any of them."""
+            for entry_type in sorted(entry_types, key=lambda item: item.__name__):
+                attacker._submit_entry(attacker._select_false_record([entry_type]))
+
+        counts = election.coalition.counts
+        while missing_types := [x for x in get_args(Entry) if not counts[Attack.FORGE, x]]:
+            submit_false_entries(missing_types)
         finish_election(election, timeout_s=300)
         forged_types = {key for attack, key in election.coalition.counts if attack is Attack.FORGE}
         forged_tags = {item.__struct_config__.tag for item in forged_types}
@@ -155,9 +165,10 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
 
         def has_rejected_every_type():
             rejected = {type(item[1]) for item in election.ledger.entries if item[2].rejection}
+            submit_false_entries(expected_types - rejected)
             return rejected >= expected_types
 
-        # Only a replay, which is chosen at random, gets a subtotal past an honest leader.
+        # Only a replay gets a subtotal past an honest leader, and many forgeries do not decode.
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
         for _, entry, _ in election.ledger.entries:
             if type(entry) in inadmissible_types:

@@ -29,15 +29,17 @@ def test_promises_hold_without_further_voters(seed: int) -> None:
 
 @pytest.mark.parametrize("seed", [2, 5, 7])
 def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
-    report = run_seed(seed, scenario_name="trustees")
-    assert report.failure is None
-    assert report.statistics["fault.recover_ledger"]
+    with random_trustee_attacks.create_election(seed) as election:
+        election.has_recovery = True
+        random_trustee_attacks.run_election(election)
+        assert "recover_ledger" in election.fault_names
 
 
 @pytest.mark.parametrize("seed", [21, 9300208, 9300211])
 def test_recovery_waits_for_stopped_trustees_and_drops_no_ballot(seed: int) -> None:
     with random_trustee_attacks.create_election(seed) as election:
         election.recovery_case = random_trustee_attacks.RecoveryCase.WITH_TRUSTEES
+        election.has_recovery = election.restores_backups = True
         random_trustee_attacks.run_election(election)
         assert "restore_backups" in election.fault_names
         assert election.timely_voter_counts.keys() == {"counted"}

@@ -18,6 +18,9 @@ from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.operators import Operators
 from tests.support.malicious_archive import CertifiedBranch
 
+# Each test needs receipts for all 20 devices, whose round trips are random.
+pytestmark = pytest.mark.usefixtures("full_rosters")
+
 
 def test_former_leader_cannot_use_up_the_lock_transfers_of_an_honest_server():
     with ScriptedElection() as election:

@@ -65,6 +65,18 @@ def test_own_stall_evicts_no_region(election, leader):
     assert list_evicted_servers(election, leader, 1.0) == []
 
 
+@pytest.mark.parametrize("offset_s", [0, 0.02, 0.04, 0.06, 0.08])
+def test_stall_of_two_ticks_evicts_no_region_at_any_offset_from_a_ping(election, leader, offset_s):
+    servers = list_region(leader, 1)
+    election.world.run_for(offset_s)
+    election.world.message_filters.append(
+        lambda sender, _, message: sender not in servers or not isinstance(message, Pong)
+    )
+    assert list_evicted_servers(election, leader, 0.2) == []
+    election.world.message_filters.pop()
+    assert list_evicted_servers(election, leader, 0.5) == []
+
+
 def test_timeout_grows_after_a_region_has_stalled(election, leader):
     servers, is_mute, pongs = list_region(leader, 1), False, []
 

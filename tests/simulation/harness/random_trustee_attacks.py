@@ -42,9 +42,7 @@ from tests.support.malicious_server import ALL_ATTACKS
 GRACE_S = 30
 # Each server count with its f.
 SIZES = ((5, 1), (5, 1), (5, 1), (6, 1), (9, 2))
-
-
-# The members who began before the close, and cast after a recovery without the trustees.
+# The members who began before the close, and cast after a recovery that is sure to drop a set.
 LATE_MEMBER_COUNT = 12
 
 
@@ -71,6 +69,10 @@ class TrusteeAttackElection(MaliciousElection):
         self.trustee_count = rng.choice(TRUSTEE_COUNTS)
         self.has_trustee_key = rng.random() < 0.3
         self.recovery_case = rng.choice(list(RecoveryCase))
+        # Unlike the draws of `self.rng`, these do not depend on the servers' timing.
+        is_set_dropped = self.recovery_case is RecoveryCase.DROPPED_SET
+        self.has_recovery = rng.random() < 0.7 or is_set_dropped
+        self.restores_backups = rng.random() < 0.7 or is_set_dropped
         super().__init__(seed, server_count, servers, attacks, GRACE_S, fault_limit)
         self.start_trustees()
 
@@ -97,7 +99,7 @@ def run_election(election: TrusteeAttackElection) -> None:
         election.fault_names.append("trustee_key")
     if rng.random() < 0.3:
         PostalOfficer(election)
-    has_recovery = rng.random() < 0.7 or is_set_dropped
+    has_recovery = election.has_recovery
     # Across a recovery, a trustee that loses its disk counts like a malicious one.
     max_faulty_count = min(
         manifest.trustee_count - manifest.trustee_threshold, manifest.release_threshold - 1
@@ -126,7 +128,7 @@ def run_election(election: TrusteeAttackElection) -> None:
         }
         _recover_ledger(election, operators, backup_s)
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(12, 30))
-    if has_recovery and is_waived:
+    if is_set_dropped:
         # A dropped set may have spent the reserve, so the remaining deposits need a new one.
         election.add_devices(LATE_MEMBER_COUNT, 1, clock_offset_s=-3600, vote_again_after_s=5)
     world.run_for(5)
@@ -188,7 +190,7 @@ def _recover_ledger(election: TrusteeAttackElection, operators: Operators, backu
         election.crash_server(index)  # Its disk would supply the set.
         election.world.hosts[index].wipe_disk()
         election.world.hosts[index].start()
-    if rng.random() < 0.7 or is_set_dropped:
+    if election.restores_backups:
         operators.restore_backups(backup_s)
     else:
         operators.lose_disks()

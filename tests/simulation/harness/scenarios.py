@@ -115,10 +115,10 @@ def reload_page(election, voter_index, duration_s):
         election.world.run_for(0.2)
 
 
-def add_steady_traffic(election, voter_count, interval_s):
+def add_steady_traffic(election, voter_count, interval_s, **columns):
     devices = []
     for _ in range(voter_count):
-        devices += election.add_devices(1, rtt_ms=70)
+        devices += election.add_devices(1, rtt_ms=70, **columns)
         election.world.run_for(interval_s)
     return devices
 

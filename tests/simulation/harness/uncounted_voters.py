@@ -92,8 +92,11 @@ def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice])
         return False
     entries = (item for item in election.ledger.entries if item[2].is_accepted)
     resumptions_s = [time_s for time_s, entry, _ in entries if isinstance(entry, VotingResumed)]
-    resumption_s = max([election.ledger.recoveries[-1].end_s, *resumptions_s])
+    recovery_end_s = election.ledger.recoveries[-1].end_s
+    resumption_s = max([recovery_end_s, *resumptions_s])
+    # A recovery drops no later answer, and a deposit can be repeated only once voting resumes.
     return all(
-        item.finish_s <= resumption_s + compute_promised_stay_s(item.row.rtt_ms)
+        (item.finish_s if item.has_receipt else item.deposit_s) <= recovery_end_s
+        and item.finish_s <= resumption_s + compute_promised_stay_s(item.row.rtt_ms)
         for item in answered_devices
     )
