@@ -17,6 +17,7 @@ from ruvera.errors import VerificationError
 EMPTY_ROOT = sha256().digest()
 LEAF_PREFIX = b"\x00"
 _NODE_PREFIX = b"\x01"
+_copy_node_state = sha256(_NODE_PREFIX).copy
 
 
 def hash_leaf(data: bytes, hash_size: int = DIGEST_SIZE) -> bytes:
@@ -106,10 +107,11 @@ class MerkleTree:
             level, height = levels[height], height + 1
             first_offset = len(level) - len(level) % pair_size
             level += b"".join(nodes)
-            nodes = [
-                sha256(_NODE_PREFIX + level[offset : offset + pair_size]).digest()[:hash_size]
-                for offset in range(first_offset, len(level) - hash_size, pair_size)
-            ]
+            nodes = []
+            for offset in range(first_offset, len(level) - hash_size, pair_size):
+                state = _copy_node_state()
+                state.update(level[offset : offset + pair_size])
+                nodes.append(state.digest()[:hash_size])
 
     def truncate(self, size: int) -> None:
         """Keep only the first `size` leaves."""

@@ -22,6 +22,7 @@ from ruvera.ledger.listeners import EntryPublisher
 from ruvera.ledger.rollbacks import RootSource
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.rules.admissibility import is_admissible
+from ruvera.ledger.rules.clusters import ACCEPTED
 from ruvera.ledger.snapshot import SnapshotCodec
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import SnapshotWriter
@@ -29,6 +30,7 @@ from ruvera.runtime import SnapshotWriter
 # Nearly all verdicts are equal.
 _decode_known_verdict = lru_cache(maxsize=16)(decode_verdict)
 _encode_common_verdict = lru_cache(maxsize=16)(encode_verdict)
+_ENCODED_ACCEPTED = encode_verdict(ACCEPTED)
 
 
 class ElectionMachine(EntryPublisher):
@@ -84,6 +86,8 @@ class ElectionMachine(EntryPublisher):
             verdict = _decode_known_verdict(known_verdict)
         apply_entry(state, entry, verdict)
         self._uncommitted.append((payload, verdict, entry))
+        if verdict is ACCEPTED:
+            return _ENCODED_ACCEPTED
         return known_verdict or _encode_common_verdict(verdict)
 
     def truncate(self, size: int) -> None:

@@ -51,17 +51,21 @@ def reassign_cluster(state: ElectionState, entry: ClusterReassigned) -> None:
 
 def count_subtotal(state: ElectionState, entry: SubtotalCommitted) -> None:
     subtotal, cluster_id = entry.subtotal, entry.subtotal.cluster_id
-    ballot_count = len(subtotal.voter_indexes)
+    voters = subtotal.voter_indexes
+    ballot_count = len(voters)
     open_set = state.deposits.open_sets.get(cluster_id)
     opened_index = (open_set or state.open_clusters[cluster_id]).opened_index or 0
     if state.grace_started_index is not None and opened_index > state.grace_started_index:
         state.grace_ballot_count += ballot_count
     if open_set:
         state.deposits.commit_set(cluster_id, state.size)
-        number = state.voters.reserve_voters(cluster_id, subtotal.voter_indexes)
+        number = state.voters.reserve_voters(cluster_id, voters)
         state.voters.end_cluster(number, (), state.size)
     else:
-        _commit_cluster(state, cluster_id, subtotal.voter_indexes)
+        reserved_voters = state.open_clusters[cluster_id].reserved_voters
+        has_absences = len(reserved_voters) > ballot_count
+        absent_voters = find_absent_voters(reserved_voters, voters) if has_absences else ()
+        end_cluster(state, cluster_id, absent_voters)
     state.subtotal_indexes.append(state.size)
     if len(state.subtotal_indexes) % SUBTOTALS_PER_DISCOUNT == 0:
         state.failure_scores = state.failure_scores.apply_discount(1)
@@ -97,11 +101,3 @@ def end_cluster(
         )
     state.cluster_end_indexes[cluster_id] = state.size
     state.voters.end_cluster(cluster.number, freed_voters, state.size)
-
-
-def _commit_cluster(state: ElectionState, cluster_id: bytes, voters: tuple[int, ...]) -> None:
-    cluster = state.open_clusters[cluster_id]
-    absent_voters: Collection[int] = ()
-    if len(cluster.reserved_voters) > len(voters):
-        absent_voters = find_absent_voters(cluster.reserved_voters, voters)
-    end_cluster(state, cluster_id, absent_voters)

@@ -55,7 +55,8 @@ def judge_entry(
                 raise InvariantError("the verdict on a RollbackReported needs get_root")
             return recovery.judge_rollback_reported(state, entry, get_root)
         phases, judge = _RULES[type(entry)]
-        if state.phase not in phases or _is_unsupported(state, entry):
+        is_unsupported = type(entry) in _TRUSTEE_KEY_TYPES and not state.manifest.has_trustee_key
+        if is_unsupported or state.phase not in phases:
             return Verdict(Rejection.WRONG_PHASE)
         if not is_prevalidated:
             verify_admissibility(state.manifest, entry)
@@ -64,11 +65,6 @@ def judge_entry(
         return judge(state, entry)
     except VerificationError:
         return Verdict(Rejection.VERIFICATION_FAILED)
-
-
-def _is_unsupported(state: ElectionState, entry: Entry) -> bool:
-    is_key_entry = type(entry) in _TRUSTEE_KEY_TYPES
-    return is_key_entry and not state.manifest.has_trustee_key
 
 
 def _accept_entry(_state: ElectionState, _entry: Entry) -> Verdict:
