@@ -122,15 +122,21 @@ def check_grace_ballot_count(history, record):
     if not (history.certificate and (starts := record.list_accepted("grace_started"))):
         return
     start_index = starts[-1].index
-    voters = set()
-    for entry in record.list_accepted("cluster_opened"):
-        if entry.index > start_index:
-            voters |= set(entry.fields[2]) - set(entry.unreserved_voters)
+    openings = record.list_accepted("cluster_opened")
+    cluster_ids = {entry.fields[0] for entry in openings if entry.index > start_index}
+    peer_cluster_ids = {entry.index: entry.fields[0][0] for entry in record.list_subtotals()[0]}
+    depositors = set()
     for entry in record.list_accepted("deposits_recorded"):
         if entry.index > start_index:
-            voters |= {deposit[0] for deposit in entry.fields[0]} - entry.skipped_voters
+            depositors |= {deposit[0] for deposit in entry.fields[0]} - entry.skipped_voters
     ballots = [ballot for ballot in record.ballots if ballot.ledger_index > start_index]
-    min_count = sum(ballot.voter_index in voters for ballot in ballots)
+    # A peer subtotal deletes its voters' deposits, so only its cluster's opening dates it.
+    min_count = sum(
+        peer_cluster_ids[ballot.ledger_index] in cluster_ids
+        if ballot.ledger_index in peer_cluster_ids
+        else ballot.voter_index in depositors
+        for ballot in ballots
+    )
     if not min_count <= (count := history.certificate["grace_ballot_count"]) <= len(ballots):
         yield f"grace_ballot_count is {count}, expected {min_count} to {len(ballots)}"
 
