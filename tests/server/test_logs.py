@@ -2,8 +2,10 @@ import json
 import logging
 import subprocess
 import sys
+from random import Random
 
 from ruvera.consensus.errors import LedgerError, SupersededError
+from ruvera.election.identity import generate_identity, save_identity
 from ruvera.server.fatal import abort_process
 from ruvera.server.logs import MAX_RECORDS_PER_WINDOW, WINDOW_S, JsonFormatter, RateLimitFilter
 
@@ -56,3 +58,42 @@ for _ in range(1000):
     output = subprocess.run([sys.executable, "-c", program], capture_output=True, check=True).stderr
     records = [json.loads(line) for line in output.splitlines()]
     assert MAX_RECORDS_PER_WINDOW <= len(records) <= 2 * MAX_RECORDS_PER_WINDOW
+
+
+RESET_PROGRAM = """
+import asyncio, select, socket, ssl, struct, sys
+from pathlib import Path
+from ruvera.server.logs import configure_logging
+from ruvera.server.sockets import TlsListener, create_listening_socket
+from ruvera.server.tls import create_public_context
+
+async def write_after_reset():
+    accepted = asyncio.get_running_loop().create_future()
+    class Protocol(asyncio.Protocol):
+        connection_made = staticmethod(accepted.set_result)
+    listening_socket = create_listening_socket("127.0.0.1", 0)
+    server_context = create_public_context(Path(sys.argv[1]), None)
+    listener = TlsListener(listening_socket, server_context, Protocol)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    tcp_socket = socket.create_connection(listening_socket.getsockname())
+    client = await asyncio.to_thread(context.wrap_socket, tcp_socket)
+    transport = await accepted
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.close()
+    select.select([transport.get_extra_info("socket")], [], [], 10)
+    for _ in range(20):
+        assert not transport.is_closing()
+        transport.write(b"data")
+    listener.close()
+
+configure_logging("server-0", "info")
+asyncio.run(write_after_reset())
+"""
+
+
+def test_writes_to_a_connection_that_was_just_reset_log_no_warning(tmp_path):
+    save_identity(generate_identity("a.test", "a.test", Random(0)), tmp_path / "keys")
+    command = [sys.executable, "-c", RESET_PROGRAM, tmp_path / "keys"]
+    result = subprocess.run(command, capture_output=True, check=False)
+    assert (result.returncode, result.stderr) == (0, b"")

@@ -82,6 +82,15 @@ def _log_unraisable_exception(unraisable: "sys.UnraisableHookArgs") -> None:
     logging.getLogger("python").warning("ignored exception", exc_info=unraisable.exc_value)
 
 
+def _is_relevant_transport_record(record: logging.LogRecord) -> bool:
+    """Return False for the warning of a TCP transport whose peer has just reset the connection.
+
+    The TLS transport above it is closing only from the next iteration of the event loop on, so no
+    caller can avoid those writes. A write to a closed TLS transport has another message.
+    """
+    return record.msg != "write() called after connection lost."
+
+
 def configure_logging(server_name: str, level: str) -> None:
     """Send this package's records from `level` up, and other libraries' warnings, to stderr."""
     handler = logging.StreamHandler()
@@ -89,5 +98,6 @@ def configure_logging(server_name: str, level: str) -> None:
     handler.addFilter(RateLimitFilter())
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("ruvera").setLevel(level.upper())
+    logging.getLogger("aiofastnet").addFilter(_is_relevant_transport_record)
     logging.captureWarnings(True)
     sys.unraisablehook = _log_unraisable_exception
