@@ -118,4 +118,5 @@ The first rule needed only a quarter of the servers, and so let a minority move 
 
 At 1.6 times the capacity, goodput is about 130 a second, or 65% of our estimate of that capacity, and a receipt costs 20 ms instead of 8.6. Every arrival costs a handshake,
 and the slowest servers still lag by 0.5 s, mostly in verification jobs that delay their acknowledgements. Jobs have no lower priority than the ledger's messages.
-The CPU share omits the time that a hypervisor steals from the running thread, which reached 39% on the busiest tenth of 200 machines.
+These runs' CPU share omitted the time that a hypervisor steals from the running thread, which reached 39% on the busiest tenth of 200 machines.
+It now adds the thread's run time, multiplied by the machine's ratio of steal time to active time. The machine's whole steal time would include other processes' share. The gain is not measured.

@@ -1,17 +1,15 @@
 """Measures event loop lag, and refuses the connections that the process cannot afford."""
 
-import os
 import resource
 import socket
 import struct
 import sys
-import time
 from collections.abc import Callable
-from functools import cache
 
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.runtime import Runtime, compute_tick_delay_s
+from ruvera.server.busy_time import BusyTimeMeter
 from ruvera.server.client_hello import ClientKind, classify_client
 from ruvera.server.sockets import LISTEN_BACKLOG, AcceptDecision
 
@@ -55,19 +53,6 @@ def get_accept_delay_s(tcp_socket: socket.socket) -> float:
     return float(_LAST_DATA_RECEIVED_MS.unpack(data)[0] / 1000)
 
 
-def read_busy_time_s() -> float:
-    """Return for how long this thread has run or, on Linux, also waited for a core."""
-    if sys.platform != "linux":
-        return time.thread_time()
-    run_ns, wait_ns, _ = os.pread(_open_scheduler_statistics(), 64, 0).split()
-    return (int(run_ns) + int(wait_ns)) / 1e9
-
-
-@cache
-def _open_scheduler_statistics() -> int:
-    return os.open("/proc/thread-self/schedstat", os.O_RDONLY)
-
-
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 
@@ -81,7 +66,7 @@ class AdmissionControl:
         gateway: Gateway,
         descriptor_limit: int,
         get_job_delay_s: Callable[[], float] = lambda: 0.0,
-        get_busy_time_s: Callable[[], float] = read_busy_time_s,
+        get_busy_time_s: Callable[[], float] | None = None,
     ) -> None:
         self._get_job_delay_s = get_job_delay_s
         self.refused_count = 0
@@ -89,7 +74,7 @@ class AdmissionControl:
         self._gateway = gateway
         self._descriptor_limit = descriptor_limit
         self._last_sample_s = runtime.get_monotonic_s()
-        self._get_busy_time_s = get_busy_time_s
+        self._get_busy_time_s = get_busy_time_s or BusyTimeMeter().measure_busy_time_s
         self._handshake_tokens = float(REPLAY_HANDSHAKES_PER_S)
         self._throttle_rate = UNTHROTTLED_RATE
         self._throttle_tokens = dict.fromkeys(ClientKind, UNTHROTTLED_RATE)
