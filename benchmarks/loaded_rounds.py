@@ -7,17 +7,20 @@ Run from the repository root: python -m benchmarks.loaded_rounds
 """
 
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
-from itertools import product
+from itertools import pairwise, product
 from statistics import mean, quantiles
 from typing import Any
 
 import click
 
 from benchmarks.virtual_replay import REGION_ROUND_TRIPS_MS
+from ruvera.consensus.endorsement_collector import Batch
+from ruvera.consensus.leader import Leader
 from ruvera.consensus.messages import URGENT_MESSAGE_TYPES
 from ruvera.crypto.signing import VerifyingKey
+from ruvera.election.checkpoint import Checkpoint
 from ruvera.node.server_loads import IDLE_LOAD
 from ruvera.serialization import Record, encode
 from tests.simulation.harness import world
@@ -39,6 +42,12 @@ FSYNC_COST_S = 5e-4
 JOB_DURATIONS_S = (*[0.001] * 9, 0.015)
 # The leader and the endorsers have no role, but still redirect devices.
 EXEMPT_LOAD = 0.2
+# An entry's serial waits. Round 1 prepares it, round 2 commits it, and round 3 announces that.
+WAIT_NAMES = (
+    *("submission", "queue", "endorsement 1", "quorum 1"),
+    *("pacing 2", "endorsement 2", "quorum 2"),
+    *("pacing 3", "endorsement 3", "delivery"),
+)
 
 
 class Core(SimulatedRuntime):
@@ -132,14 +141,56 @@ def install_costs(on_commit: Callable[[Server, bytes], None]) -> None:
     Server.append, Server.commit = append_entry, commit_entries
 
 
+def trace_entries(leader: Leader, get_time_s: Callable[[], float]) -> dict[bytes, list[float]]:
+    """Return a table that receives the end time of each entry's waits on `leader`."""
+    times_s: dict[bytes, list[float]] = {}
+    log, collector = leader._context.log, leader.endorsements
+
+    def record_end(wait_name: str, payloads: Iterable[bytes]) -> None:
+        for payload in payloads:
+            if len(times_s.setdefault(payload, [])) == WAIT_NAMES.index(wait_name):
+                times_s[payload].append(get_time_s())
+
+    def record_certificate(certificate: Checkpoint | None, prepared: str, committed: str) -> None:
+        if certificate is not None:
+            for name, end in (committed, certificate.size), (prepared, certificate.next_size):
+                records = log.read_records(max(0, end - 1000), end)
+                record_end(name, [record.payload for record in records])
+
+    def record_request(certificate: Checkpoint | None, payloads: tuple[bytes, ...], _: Any) -> None:
+        record_end("queue", payloads)
+        record_certificate(certificate, "pacing 2", "pacing 3")
+
+    def record_round(batch: Batch) -> None:
+        record_end("endorsement 1", batch.payloads)
+        record_certificate(batch.certificate, "endorsement 2", "endorsement 3")
+
+    def call_before(owner: object, name: str, observer: Callable[..., None]) -> None:
+        method = getattr(owner, name)
+        setattr(owner, name, lambda *arguments: observer(*arguments) or method(*arguments))
+
+    call_before(leader, "enqueue_payload", lambda _, payload: record_end("submission", [payload]))
+    call_before(collector, "request_endorsements", record_request)
+    call_before(leader, "_send_round", record_round)
+    call_before(
+        leader,
+        "_certify_round",
+        lambda _, pending: record_certificate(pending.statement, "quorum 1", "quorum 2"),
+    )
+    return times_s
+
+
 def measure_case(case: tuple[int, float, int]) -> str:
     """Return the figures for entries a second, a median load and a seed. Use a fresh process."""
     entries_per_s, median_load, seed = case
-    start_times_s, latencies_s, counts = {}, [], Counter()
+    start_times_s, latencies_s, waits_s, counts = {}, [], [], Counter()
 
     def record_commit(server: Server, payload: bytes) -> None:
         if start_s := start_times_s.pop((server.index, payload), None):
             latencies_s.append(cluster.world.now_s - start_s)
+            times_s = [start_s, *end_times_s[payload], cluster.world.now_s]
+            if len(times_s) == len(WAIT_NAMES) + 1:  # The leader's own entries commit earlier.
+                waits_s.append([end - start for start, end in pairwise(times_s)])
 
     world.SimulatedRuntime = Core
     VerifyingKey.verify = lambda *_: None
@@ -148,6 +199,9 @@ def measure_case(case: tuple[int, float, int]) -> str:
     rng, cores = cluster.world.rng, [host.runtime for host in cluster.hosts]
     leader_index = cluster.find_leader()
     leader = cluster.get_replica(leader_index)
+    end_times_s = trace_entries(
+        leader._leader, lambda: cluster.world.now_s + cores[leader_index].slowdown * Core.cost_s
+    )
     start_s = cluster.world.now_s - 0.01
     leader.set_load_source(
         lambda index: max(IDLE_LOAD, cores[index].busy_s / (cluster.world.now_s - start_s))
@@ -181,12 +235,14 @@ def measure_case(case: tuple[int, float, int]) -> str:
     counts.update(read_counters())
     cluster.world.run_until(lambda: not start_times_s, 20)
     percentiles_s = quantiles(latencies_s, n=100)
+    waits = zip(WAIT_NAMES, zip(*waits_s, strict=True), strict=True)
     return (
         f"{entries_per_s} entries/s, load {median_load}, seed {seed}: "
         f"p50 {1000 * percentiles_s[49]:.0f} ms, p99 {1000 * percentiles_s[98]:.0f} ms, "
         f"{counts['rounds'] / DURATION_S:.1f} rounds/s, "
         f"leader {counts['busy'] / DURATION_S:.0%} busy; reads and writes a second: "
-        f"leader {counts['writes'] / DURATION_S:.0f}, mean {counts['mean'] / DURATION_S:.1f}"
+        f"leader {counts['writes'] / DURATION_S:.0f}, mean {counts['mean'] / DURATION_S:.1f}\n"
+        f"  mean waits, ms: {', '.join(f'{name} {1000 * mean(x):.0f}' for name, x in waits)}"
     )
 
 
