@@ -5,27 +5,12 @@ from collections import Counter
 import pytest
 
 from ruvera.consensus.messages import Endorsement, EndorsementRequest, PayloadPreview
+from tests.consensus.support.surges import get_endorsers, run_surge
 from tests.support.replicas import INADMISSIBLE_PREFIX, Server, start_cluster
-
-ENTRIES_PER_S = 500
-
-
-def run_surge(cluster, duration_s):
-    """Submit entries at the leader, and return them."""
-    payloads = [cluster.create_payload() for _ in range(round(duration_s * ENTRIES_PER_S))]
-    leader = cluster.get_replica(cluster.find_leader())
-    for payload in payloads:
-        leader.submit(payload)
-        cluster.world.run_for(1 / ENTRIES_PER_S)
-    return payloads
 
 
 def wait_until_committed(cluster, payloads):
     cluster.world.run_until(lambda: all(x in cluster.committed_indexes for x in payloads), 3)
-
-
-def get_endorsers(cluster):
-    return cluster.get_replica(cluster.find_leader()).surge_endorsers
 
 
 @pytest.fixture

@@ -140,7 +140,7 @@ class ViewRequest(Record, frozen=True, tag="ledger.view"):
 
 
 class Submit(Record, frozen=True, tag="ledger.submit"):
-    """Forwards an entry to the leader."""
+    """Forwards an entry to the leader, or to a batcher."""
 
     payload: bytes
 
@@ -251,7 +251,8 @@ class AcknowledgementBatch(Record, frozen=True, tag="ledger.acknowledge"):
     """Acknowledgements for the leader of `term`, sent to it or to a relay.
 
     Under heavy load it also carries submitted `payloads`, which saves the leader a message each.
-    Without `items`, it tells the leader of an earlier term that the sender cannot follow it.
+    Without `items`, it is a batcher's, or tells the leader of an earlier term that the sender
+    cannot follow it.
     """
 
     term: Term

@@ -7,7 +7,7 @@ from math import inf
 
 ROUND_INTERVAL_PER_SERVER_S = 0.0005
 # A commit takes 2.5 intervals on average. Gateways probe their links after 0.2 s without one.
-MAX_ROUND_INTERVAL_S = 0.1
+MAX_ROUND_INTERVAL_S = 0.09
 # An entry that finds the ledger idle is prepared, committed and announced without a delay.
 BURST_ROUND_COUNT = 3
 

@@ -56,6 +56,7 @@ from ruvera.consensus.startup.mode import StartupMode
 from ruvera.consensus.startup.rollback import CommitRecorder
 from ruvera.consensus.startup.segments import build_segment, load_segment
 from ruvera.consensus.store import initialize_storage
+from ruvera.consensus.submission_batcher import SubmissionBatcher
 from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.consensus.witnesses import WitnessReport, WitnessRequest
@@ -100,6 +101,7 @@ class Replica:
         self._leader: Leader | None = None
         self._follower = Follower(context)
         self._submissions = Submissions(context)
+        self._batcher = SubmissionBatcher(context)
         self._relay = Relay(context)
         self._catch_up = CatchUp(context, self._follower)
         self._fork_detector = ForkDetector(context)
@@ -122,7 +124,7 @@ class Replica:
         self._subscribe(VoteRequest, self._view_change.handle_vote_request)
         self._subscribe(VoteReply, self._view_change.handle_vote_reply)
         self._subscribe(TermEcho, self._view_change.handle_term_echo)
-        self._subscribe(Submit, self._handle_submit)
+        self._subscribe(Submit, self._route_submit)
         self._subscribe(IgnoredEntry, self._handle_complaint)
         self._subscribe(ViewRequest, self._handle_view_request)
         self._subscribe(RejoinRequest, self._handle_rejoin_request)
@@ -436,6 +438,11 @@ class Replica:
     def _handle_pre_vote_request(self, sender: int, request: PreVoteRequest) -> None:
         report_successor(self._context, sender, request.status.nonce)
         self._view_change.handle_pre_vote_request(sender, request)
+
+    def _route_submit(self, sender: int, message: Submit) -> None:
+        self._handle_submit(sender, message)
+        if self._leader is None:
+            self._batcher.add_payload(message.payload)
 
     def _handle_submit(self, sender: int, message: Submit) -> None:
         verify_submission(message.payload)

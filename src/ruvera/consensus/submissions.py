@@ -12,12 +12,13 @@ from ruvera.consensus.clock import TICK_INTERVAL_S
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import IgnoredEntry, Submit
 from ruvera.consensus.payloads import verify_submission
+from ruvera.consensus.submission_batcher import select_batcher
 from ruvera.election.limits import compute_max_subtotal_bytes
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 
-# From about 250 entries a second, submissions wait for the next acknowledgement.
-MIN_ROUND_ENTRIES_TO_DEFER = 20
+# After a round of this size, submissions without a batcher wait for the next acknowledgement.
+MIN_ROUND_ENTRIES_TO_DEFER = 40
 MAX_DEFERRED_PAYLOADS = 16
 MAX_WATCHED_PAYLOADS = 1024
 MAX_RECENT_ENTRIES = 4096
@@ -28,6 +29,8 @@ CENSORSHIP_AGE_S = 15.0
 REPEAT_INTERVAL_S = 2.0
 # Until the leader notices a broken link, an entry that no round contains also goes through a relay.
 RELAY_AGE_S = 0.6
+# After such a late entry, this server uses no batcher for this long.
+BATCHER_BACKOFF_S = 10.0
 
 
 def verify_deferred_payloads(manifest: Manifest, payloads: tuple[bytes, ...]) -> None:
@@ -61,15 +64,19 @@ class Submissions:
         self._checked_size = 0
         # The committed size at each tick of the last COMPLAINT_AGE_S.
         self._recent_sizes = deque([0], round(COMPLAINT_AGE_S / TICK_INTERVAL_S))
-        self._next_complaint_s = -inf
+        self._next_complaint_s = self._batcher_backoff_end_s = -inf
         # Summed over terms, so that leaders gain nothing by replacing each other in time.
         self._ignored_time_s: defaultdict[int, float] = defaultdict(float)
 
     def send_payload(self, payload: bytes) -> None:
-        """Send `payload` to the leader, at once or with the next acknowledgement."""
+        """Send `payload` to the leader: directly, by a batcher or with the next acknowledgement."""
         context = self._context
         watch = _Watch(context.server_index, 0.0, RESEND_AGE_S)
-        if context.batch_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER and self._can_defer(payload):
+        batcher = select_batcher(context, payload) if self._may_use_batcher() else None
+        if batcher is not None:
+            context.runtime.send(batcher, Submit(payload))
+            watch.relay_age_s = RELAY_AGE_S
+        elif context.batch_entry_count >= MIN_ROUND_ENTRIES_TO_DEFER and self._can_defer(payload):
             context.deferred_payloads.append(payload)
         elif context.has_leader:
             context.runtime.send(context.term_owner, Submit(payload))
@@ -98,6 +105,12 @@ class Submissions:
         elif context.clock.get_time_s() - context.last_append_s > RESEND_AGE_S:
             self._abandon_watches()
 
+    def _may_use_batcher(self) -> bool:
+        """While rounds are overdue, a deferred payload is safer: it reaches the next leader."""
+        context, now_s = self._context, self._context.clock.get_time_s()
+        has_recent_round = context.has_leader and now_s - context.last_append_s < RELAY_AGE_S / 2
+        return has_recent_round and now_s >= self._batcher_backoff_end_s
+
     def _can_defer(self, payload: bytes) -> bool:
         has_capacity = len(self._context.deferred_payloads) < MAX_DEFERRED_PAYLOADS
         return has_capacity and len(payload) <= compute_max_subtotal_bytes(self._context.manifest)
@@ -108,6 +121,7 @@ class Submissions:
             record.payload != payload for record in log.read_records(log.committed_size, log.size)
         ):
             self._context.deferred_payloads.append(payload)
+            self._batcher_backoff_end_s = self._context.clock.get_time_s() + BATCHER_BACKOFF_S
 
     def _add_watch(self, payload: bytes, watch: _Watch) -> None:
         if self._context.has_leader:

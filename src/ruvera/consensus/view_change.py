@@ -231,16 +231,19 @@ class ViewChange:
         return any(now_s - time_s < HIGHER_LOCK_WAIT_S for time_s in first_times_s)
 
     def _should_yield(self, pre_vote: Campaign) -> bool:
-        """Return whether to leave the first election to the first server in the order.
+        """Return whether to leave the first election to a server of the first region in the order.
 
         The order of their starts would otherwise decide, and the leader's region affects each wait.
         """
-        context, first_server = self._context, list_successors(self._context)[0]
-        if context.term or first_server == context.server_index:
+        context, successors = self._context, list_successors(self._context)
+        if context.term:
             return False
+        region = context.get_region(successors[0])
+        servers = [i for i in successors if context.get_region(i) == region]
         now_s = context.clock.get_time_s()
         self._yield_until_s = min(self._yield_until_s, now_s + MAX_DEFERRAL_S + REPLY_TIMEOUT_S)
-        return first_server in pre_vote.replies and now_s < self._yield_until_s
+        first_server = next((i for i in servers if i in pre_vote.replies), context.server_index)
+        return first_server != context.server_index and now_s < self._yield_until_s
 
     def _expire_campaign(self, campaign: Campaign) -> None:
         self._campaign = None
