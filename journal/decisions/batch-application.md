@@ -47,6 +47,41 @@ judged 159 such ledgers: all 22,865 verdicts and the closing roots were equal. 1
 Of 122 us under load: decoding, judging and the first application 43; the second application and freeing the entries 28; storage 20, mostly the compaction into
 SQLite; the sum of ciphertexts 9; hashing 8; batch listeners 6. No line of the state machine has over 11% of its time. The leading ones are the decoder and the cache misses of the voter table.
 
+## A second pass, from a profile of 200 servers
+
+At 400,000 ballots a minute with 10,000,000 members, following rounds took 14% of the servers' CPU. That profile also showed work that `entry_cost` lacks: aborts, deposits and snapshots.
+**The target of 50 us is still missed:** the benchmark gained 3 to 6%, from 89 us on an idle machine.
+
+Alternating runs varied twofold, so all builds ran at the same time on one core of a busy Xeon. Their differences then repeated within 2%, although all times are about doubled.
+
+| Build; mean us for a cluster | Rounds of 40, roll of 10,000,000, on three cores | Rounds of 140, roll of 2,000,000 |
+| --- | --- | --- |
+| Before | 180, 152, 184 | 131 |
+| Both states share the array of voters | 175, 148, 177 | 128 |
+| And fewer calls in the rules, the effects and the Merkle tree | 171, 147, 173 | 127 |
+| Not kept: and that array in huge pages | 168, 146, 176 | 126 |
+| Not kept: and one state, without the undo log that it would need | 142, 123, 144 | 104 |
+
+The shared array also saves 40 MB, and its copy after each truncation. A further 1% from inlining the leaf hash and the tag check was not worth a second form of them.
+
+| Other change, alone | Before | After | Share of the servers' CPU before |
+| --- | --- | --- | --- |
+| Endorsers check a dissolve proof, and followers skip it: the verdict on an abort of 21 members | 880 us | 2 us | 0.8% |
+| The counts of exclusive deposits change with each deposit: one query | 4.6 us | 0.4 us | 0.7% |
+| `Check` is a StrEnum, since an Enum's hash is Python code: a deposit with four checks, including those counts | 34, 34, 28 us | 30, 29, 18 us | 0.5% |
+| `hash_fields` copies the state of its domain: four short fields | 1.65 us | 1.32 us | 2.2%, with the hashing |
+| A snapshot every 65,536 entries, instead of 32,768. `snapshot_cost` restarts in 2.6 s of CPU. | | Half as many | 2.0% |
+
+Six simulated elections had the same trace checksum before and after, and all builds gave the benchmark's ledger the same closing root.
+
+**What stands in the way.** A cluster takes 84 Python calls, and no function has over 5% of the time. Of 171 us, decoding, judging and the first application take 72, the second application 25,
+batch listeners 13, the Merkle tree 13, and storage with its thread and the event loop 48. Even one state would leave about 70 us on the idle machine. So 50 us needs entries in columns, judged by array operations.
+The wrappers have no headroom: decompressing the point is 5.0 of the 5.6 us of `VerifyingKey`, and `Decoder.decode` is nearly all msgspec. An endorser's time is nearly all signatures, at 43 us each.
+
+**Two bugs.** The dissolve proof's check was first added to the state machine's `is_admissible` alone. A mirror's workers had their own copy of that function, and so took a forged proof for valid.
+A review found it, and one function now serves both. Also, a commit took the next entry from its queue before it called the listeners of the preceding batch. Had one of them appended
+during a replay, the speculative state would have lacked that entry. We found that by reading, and know of no run that reached it.
+
 ## Not built
 
 We bounded the design's two larger proposals by deleting the work that they would save, in nine alternating runs:

@@ -28,7 +28,7 @@ corrupt log is still found at once. The second restores the state, and applies t
 tree is not stored, because computing it is that check.
 
 With 95,000 clusters and about 10,000 entries after the snapshot, `python -m benchmarks.entry_cost` replays in 1.67, 1.74
-and 1.57 s: 17 us a cluster. The snapshot can be 32,768 entries old, which we estimate to add 0.6 s. Without a snapshot
+and 1.57 s: 17 us a cluster. The snapshot could then be 32,768 entries old (now [65,536](batch-application.md)), which we estimate to add 0.6 s. Without a snapshot
 each entry is read twice. None of this was measured on the fleet.
 
 - **Format.** A hand-written encoding would need an edit for each new field of the state, and a forgotten one would
