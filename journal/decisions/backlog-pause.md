@@ -39,6 +39,28 @@ It reads the honest gateways' queues and deposits, never their reports, and assu
 within the last 8 s, and only within both limits. `tests/simulation/test_backlog_at_close.py` forces a pause with 0, 2 and 3 queues on 5 servers, and the monitor accepts only the last.
 Its four cases of a minority's reports fail with the former threshold.
 
+## Starved servers and devices
+
+In [three real runs](../reviews/outside-check-speed-0.6.md#runs-that-failed-on-overloaded-cores) under the former threshold, a grace of 30 or 60 s did not pause. Their frames show how far the timely casts that
+ended with "closed" had come by its end. The devices shared one starved process, so these are its times, and the servers' queues were not recorded.
+
+| Run | No Hello sent | Hello, but no deposit | Deposit without a proof |
+| --- | --- | --- | --- |
+| Forging follower | 32 | 32 | 22 |
+| Equivocating leader | 0 | 0 | 6 |
+| Workers | 109 | 124 | 0 |
+
+So 141 of 325 casts had reached no gateway, and no server could know of them. In two traces that we read, a device had no proof over 24 s after its deposit.
+An admitted cast is no backlog, and neither are 20 held deposits or fewer. None of these wider definitions was built, since each lets fewer parties move the deadline:
+
+| A backlog would also be | Who could then pause the grace |
+| --- | --- |
+| A refused or unaccepted connection | Anyone, without a voting code. |
+| A deposit or an admitted cast that is slow | The leader, with one member's casts. |
+| The same, on a server without spare CPU time | One member, with anyone who floods the servers. |
+
+**The certificate does not name a pause's cause.** Each statement of a grace tick would need a second duration, which changes that entry's format and its verifiers.
+
 ## What remains
 
 - Unlike an outage, this pause admits casts. Members who overload a majority of the gateways can move the deadline by five minutes, as they can by an hour if they stop those servers.
