@@ -30,6 +30,7 @@ def test_promises_hold_without_further_voters(seed: int) -> None:
 @pytest.mark.parametrize("seed", [2, 5, 7])
 def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
     with random_trustee_attacks.create_election(seed) as election:
+        election.recovery_case = random_trustee_attacks.RecoveryCase.WITHOUT_TRUSTEES
         election.has_recovery = True
         random_trustee_attacks.run_election(election)
         assert "recover_ledger" in election.fault_names

@@ -170,7 +170,9 @@ class Ledger:
             return False
         require_invariant(deposit.cheated_trustee is not None, "valid deposit voided")
         # A deposit that t trustees checked can be in the reserve, which then needs a refill.
-        self.has_reserve &= len(self.checks[deposit]) < self.threshold and not self.recovery_count
+        self.has_reserve &= len(self.checks[deposit]) < self.threshold
+        # A recovery with the trustees keeps the reserve, but deletes the checks that identify it.
+        self.has_reserve &= not any(x.kind == "recovered" and x.has_proof for x in self.entries)
         del self.pending[deposit.voter]
         self.deleted_voters.add(deposit.voter)
         self.barred_keys.add((deposit.voter, deposit.code_version))

@@ -6,7 +6,8 @@ from tests.standing_model.run import GATEWAY_MUTANTS, find_failure
 
 
 def test_design_satisfies_the_invariants():
-    assert find_failure("", 150) is None
+    # A fifth of the seeds have no recovery, and only those require that every open set finishes.
+    assert find_failure("", 300) is None
 
 
 @pytest.mark.parametrize(
