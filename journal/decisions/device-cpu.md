@@ -170,3 +170,43 @@ They share only precomputation that depends on the election alone: the window ta
 generators, Lagrange weights and TLS contexts. Each verifies every signature and proof itself. Without
 the tables a ballot takes 0.9 to 1.2 ms more, and a process that casts one ballot pays for building
 them.
+
+## Fifth profile: 200 servers
+
+Against 200 one-core servers a device took 27 to 30 ms. By `cProfile` of the protocol, with clusters of 24, it verifies 136 signatures,
+none twice: 103 in the receipt, 23 headers, 5 for the reserve and 5 permits. Those and the 23 key exchanges are half of the profile, inside
+the libraries. The manifest, the servers' keys and the TLS contexts were already parsed once, and no deposit is computed unless it is sent.
+With 8 servers `benchmarks.ballot_cost` took 11.1 ms, and with 200 it took 18.6 ms and 6.6 KB more for the receipt.
+
+We kept two changes, and measured them only together:
+
+- The polynomial was evaluated for 20 members before the cast, and again for any other size. It is now evaluated once, with each vector
+  packed into one integer.
+- The attempt's signing key was expanded five times, and now once.
+
+The machine's speed varied by 70% between runs, so old and new ran at the same time on one core, with 200 servers and a roll of 2,000.
+
+| Protocol CPU, ms | Old | New |
+| --- | --- | --- |
+| Yes/no | 12.9, 12.1, 17.7, 11.1 | 12.1, 11.1, 14.8, 11.1 |
+| Reference; a third pair timed out | 85.5, 88.0 | 80.0, 78.5 |
+
+OpenSSL's X25519 took 73 us against libsodium's 75, and its Ed25519 verification 119 against 79, so no library changed.
+
+**Seven connections after a deposit.** Its receipt names no cluster in which the device has dealt, so the device asked six more servers
+whether a recovery had dropped it. A receipt with a commitment that the running device sealed within 15 s cannot be that old, and now needs
+one gateway. A deposit that waits longer still needs `f + 1`, and the device verifies each of their receipts.
+
+**What stands in the way.** The receipt's quorum. Statements of `f + 1` servers that they have seen the commit would save 98
+verifications, but need another round, and could not prove a rollback. We did not build that.
+
+Frames for one ballot, in KB, with the Welcome and without heartbeats. The targets are 16 and 110 with 8 servers.
+
+| Ballot | Servers | Roll | Cluster of 20 | Of 24 | Roster, at 20 |
+| --- | --- | --- | --- | --- | --- |
+| Yes/no | 8 | 20,000 | 16.7 | 19.2 | 7.4 |
+| Yes/no | 8 | 2,000,000 | 18.9 | 21.9 | 9.5 |
+| Yes/no | 200 | 10,000,000 | 26.8 | 29.9 | 10.5 |
+| Reference | 8 | 2,000,000 | 106.7 | 123.5 | 9.5 |
+
+More than half of a roster is the roll's multiproof when the roll is large. The reserve's proof has 132 bytes with 8 servers, and 330 with 200.

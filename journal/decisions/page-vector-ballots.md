@@ -63,3 +63,25 @@ checks a restored page. The tests of migrated device states were deleted with th
 A model translated the interface into four languages, and no speaker has reviewed it. The label is a field of the translation file, so
 it reaches the page, the certificate and the command's output alike, and an officer removes it after a review. A site gets only the
 languages of its questions: otherwise a Swedish ballot would appear in a French interface to anyone with a French browser.
+
+## Shorter computation after the click
+
+Chromium's profile of a yes/no cast at 1x had 11 ms in encoding, 9 in `hashFields`, 6 in decoding and 7 in WebCrypto's verification, key
+exchange and imports. Most of the first three was compilation and allocation.
+
+The variants alternated in one run of the benchmark, each in a new profile: 4x, a roll of 2,000,000, a cluster of 20, and medians of 9 (11 in C),
+in ms after the click. Each row includes those above it. The load on the machine's 32 cores was about 13 to 20 in run A, and 30 to 50 in B and C.
+
+| Change | Yes/no, A | B | C | Reference, B | C | Yes/no, 200 servers, B |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 182 | 343 | 296 | 395 | 392 | 378 |
+| `hashFields` with one buffer and no hexadecimal strings | 199 | | | | | |
+| Each join ID hashed once, and each Ed25519 key imported once | 167 | | | | | |
+| Before the click: import the servers' keys, and run the code on a sample roster | 124 | 245 | | 287 | | 309 |
+| A frame's schema selected by its tag | | 224 | 256 | 292 | 317 | 338 |
+
+Together they save 11 to 35%, and add 0.5 KB to the script with gzip. Only the warm-up's gain exceeds the noise by itself. The first and the last
+change are kept because the profile shows their work: `hashFields` fell from 9 to 3 ms, with the fewer calls. Both targets are missed in every run,
+and no run had an idle machine. Unchanged code took 1.9 times as long in B as in A.
+
+What remains is flat. At 1x, WebCrypto takes 7 ms on the calling thread, schemas 7, hashing 3 and sealing 2.5.
