@@ -17,7 +17,7 @@ import click
 from benchmarks.virtual_latency import compute_percentiles_s, create_reserve, summarize_count
 from benchmarks.virtual_replay import TRACE_START_S, Replay, TimedDevice, memoize_verification
 from ruvera.election.entries import Entry, SubtotalCommitted, Verdict
-from ruvera.node.lobby import exclusive_requests
+from ruvera.node.deposits import reserve_history
 from ruvera.node.timing import CAST_DEADLINE_S
 from ruvera.simulator.trace_generator import RateStep, TrafficProfile, generate_trace
 from tests.simulation.harness.event_loop import VirtualEventLoop
@@ -29,7 +29,7 @@ PROFILE = TrafficProfile(leave_share=1, repeat_share=0, dropout_share=0)
 def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> dict[str, object]:
     """Return the figures of the casts in the first `duration_s`, at `rate` casts a minute."""
     memoize_verification()
-    exclusive_requests.TURNOVER_AGE_S = age_s
+    reserve_history.TURNOVER_AGE_S = age_s
     rng, end_s = Random(seed), duration_s + CAST_DEADLINE_S
     rows = generate_trace([RateStep(round(rate * end_s / 60), end_s)], PROFILE, rng)
     devices = [TimedDevice(row) for row in rows]

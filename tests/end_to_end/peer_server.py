@@ -5,6 +5,7 @@ seats all its voters together, once ROSTER_SIZE wait and none has arrived for ID
 """
 
 from ruvera.election.limits import MAX_CLUSTER_SIZE
+from ruvera.node.deposits import reserve_history
 from ruvera.node.gateway import cast_deposit
 from ruvera.node.lobby import exclusive_requests, lobby, placement
 from ruvera.node.lobby.traffic import ROSTER_SIZE
@@ -30,7 +31,7 @@ def install_lobby_rules():
     lobby.MIN_ROSTER_SIZE = ROSTER_SIZE
     placement.ROSTER_SIZE = placement.LARGE_ROSTER_SIZE = MAX_CLUSTER_SIZE
     cast_deposit.REQUEST_DELAY_S = exclusive_requests.MAX_CAST_AGE_S = DAY_S
-    exclusive_requests.TURNOVER_AGE_S = exclusive_requests.CLOSING_TURNOVER_AGE_S = DAY_S
+    reserve_history.TURNOVER_AGE_S = reserve_history.CLOSING_TURNOVER_AGE_S = DAY_S
     exclusive_requests.SLOW_DEVICE_EXTRA_COUNT = 0
 
 

@@ -5,10 +5,12 @@ from collections import defaultdict
 import pytest
 
 from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.recorder import MAX_BATCH_COUNT, MAX_OPEN_BATCH_COUNT
 from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
+from ruvera.node.lobby import traffic
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.lobby.placement import Placement
 from ruvera.protocol import frames
@@ -83,6 +85,43 @@ def test_request_that_is_nearly_due_in_a_surge_is_sent_with_the_certificate(
     assert [item for item in batches.values() if frames.Certificate in item] == [
         expected_frames
     ] * 20
+
+
+def count_deposit_requests(election):
+    return sum(node.gateway.deposit_request_count for node in election.list_honest_nodes())
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize(
+    ("window_cluster_count", "close_s", "expected_count"), [(1, 600, 0), (2, 600, 20), (1, 5, 20)]
+)
+def test_member_of_a_cluster_gets_no_request_only_in_sustained_excess_traffic(
+    election, monkeypatch, window_cluster_count, close_s, expected_count
+):
+    rate = window_cluster_count / traffic.EXCESS_WINDOW_S
+    monkeypatch.setattr(traffic, "EXCESS_CLUSTER_RATE", rate)
+    devices = election.add_devices(20, rtt_ms=550, reading_s=5)
+    election.schedule_close(close_s + 5)
+    previous_count = count_deposit_requests(election)
+    wait_for_receipts(election, devices, 15)
+    assert count_deposit_requests(election) - previous_count == expected_count
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_member_of_a_stalled_cluster_deposits_after_six_seconds_in_excess_traffic(
+    election, monkeypatch
+):
+    monkeypatch.setattr(traffic, "EXCESS_CLUSTER_RATE", 0)
+    record_messages(
+        election,
+        ForwardReply,
+        should_drop=lambda item: isinstance(frames.decode_device_frame(item.frame), frames.Release),
+    )
+    previous_count = count_deposit_requests(election)
+    election.add_devices(20, rtt_ms=40.0)
+    for duration_s, expected_count in [(5.5, 0), (1.5, 20)]:
+        election.world.run_for(duration_s)
+        assert count_deposit_requests(election) - previous_count == expected_count
 
 
 def test_gateway_requests_all_deposits_after_two_seconds(election):

@@ -77,7 +77,7 @@ class TallyNode:
         self.gateway = Gateway(
             context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
         )
-        self.lobby = Lobby(context, placement, self.clock)
+        self.lobby = Lobby(context, placement, self.clock, self.deposits.reserve_history)
         self.coordinator = Coordinator(context, placement, self.evidence, rosters, self.clock)
         self.supervisor = Supervisor(context)
         self.omission_watch = OmissionWatch(context, placement, self.clock)

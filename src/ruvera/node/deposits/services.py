@@ -8,6 +8,7 @@ from ruvera.node.deposits.holder import DepositHolder
 from ruvera.node.deposits.messages import UploadAttested
 from ruvera.node.deposits.monitor import DepositMonitor
 from ruvera.node.deposits.recorder import DepositRecorder
+from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.deposits.set_assembler import SetAssembler
 from ruvera.node.deposits.set_holder import SetHolder
 from ruvera.node.deposits.set_opener import SetOpener
@@ -27,7 +28,8 @@ class DepositServices:
         self.holder = DepositHolder(context, table, lifecycle.clock)
         self.copier = DepositCopier(context, table)
         self.recorder = DepositRecorder(context, placement, self.copier)
-        self.set_opener = SetOpener(context, lifecycle.clock, lifecycle.exchange)
+        self.reserve_history = history = ReserveHistory(context, lifecycle.clock)
+        self.set_opener = SetOpener(context, lifecycle.clock, lifecycle.exchange, history)
         self.set_assembler = SetAssembler(context, placement, table, self.copier, verifier)
         self.set_holder = SetHolder(context, verifier)
         self.abandonment = Abandonment(context, lifecycle.exchange)
@@ -39,6 +41,7 @@ class DepositServices:
         """Start the timers."""
         self.copier.start()
         self.monitor.start()
+        self.reserve_history.start()
 
     def _handle_attestation(self, sender: int, message: UploadAttested) -> None:
         self.recorder.handle_attestation(sender, message)

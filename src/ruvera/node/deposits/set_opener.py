@@ -1,4 +1,4 @@
-"""Opens a set whenever the ledger allows one, and states when its reserve is no longer needed."""
+"""Opens the sets that the ledger allows, and states when its reserve is no longer needed."""
 
 from collections.abc import Iterator
 from math import inf
@@ -8,6 +8,7 @@ from ruvera.election.entries import encode_entry
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.statements import StatementDraft, StatementExchange
 from ruvera.node.live_clock import LiveClock
@@ -27,10 +28,15 @@ class SetOpener:
     """The leader submits SetOpened at once, and any other server after TAKEOVER_DELAY_S."""
 
     def __init__(
-        self, context: NodeContext, clock: ElectionClock, exchange: StatementExchange
+        self,
+        context: NodeContext,
+        clock: ElectionClock,
+        exchange: StatementExchange,
+        history: ReserveHistory,
     ) -> None:
         self._context = context
         self._clock = clock
+        self._history = history
         self._live_clock = LiveClock(context)
         self._submitter = RetryingSubmitter(context)
         self._set_count = 0
@@ -48,7 +54,8 @@ class SetOpener:
         # The reserve is nearly always there, and no set takes it while a cluster is open.
         min_count = MIN_SET_SIZE + (deposits.reserve_size if state.open_clusters else 0)
         has_deposits = state.phase is Phase.OPEN and deposits.pending.exclusive_count >= min_count
-        trustees = deposits.choose_trustees() if has_deposits else ()
+        may_open = has_deposits and not self._history.should_defer_set()
+        trustees = deposits.choose_trustees() if may_open else ()
         if trustees and state.count_set_members(trustees):
             self._submit_if_due(SetOpened(trustees), now_s)
             return

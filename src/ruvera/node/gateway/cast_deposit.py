@@ -24,6 +24,8 @@ from ruvera.serialization import encode
 REQUEST_DELAY_S = 2 * PEER_TIMEOUT_S
 # In a surge, a receipt takes at least this long after a Certificate.
 MAX_REQUEST_LEAD_S = 0.7 * PEER_TIMEOUT_S
+# Far above the planned peak, 99% of the clusters commit within this time of their casts.
+EXCESS_REQUEST_DELAY_S = 6 * PEER_TIMEOUT_S
 # A later request could miss the end of the grace.
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
 
@@ -113,12 +115,23 @@ class CastDeposit:
             self._send_request(has_lobby_request=True)
 
     def handle_cluster_request(self) -> None:
-        """Send an inevitable request now, so that it shares the packet of the cluster's frame."""
-        context = self._context
+        """Process a frame of the cast's cluster after the roster.
+
+        Far above the planned peak, the request is postponed, since the cluster is likely to commit.
+        In a lesser surge, an inevitable request is sent now, so that it shares the frame's packet.
+        """
+        if self.state is not DepositState.NONE:
+            return
+        context, placement = self._context, self._environment.placement
         if (
-            self.state is DepositState.NONE
-            and self._request_due_s - context.runtime.get_monotonic_s() < MAX_REQUEST_LEAD_S
-            and self._environment.placement.is_surging()
+            placement.traffic.is_far_above_peak()
+            and self._environment.clock.get_time_until_close_s() > EXCESS_REQUEST_DELAY_S
+        ):
+            due_s = self._arrival.started_s + EXCESS_REQUEST_DELAY_S
+            self._request_due_s = max(self._request_due_s, due_s)
+        elif (
+            self._request_due_s - context.runtime.get_monotonic_s() < MAX_REQUEST_LEAD_S
+            and placement.is_surging()
             and context.is_voting_live
         ):
             self._send_request()

@@ -4,18 +4,12 @@ It keeps the ledger's reserve full, and asks for ten more, which make a set poss
 deposit has waited too long. Only the root does so, since every lobby would fill the same gap.
 """
 
-from collections import deque
-
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
-from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.lobby.messages import RequestExclusiveDeposit, Ticket
 
-# The other half of a cast's deadline is for ten more casts and their set.
-TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
-# The last reserve waits for the end of the grace, so it must consist of the last casts.
-CLOSING_TURNOVER_AGE_S = 15.0
 # A slow device would delay its clustermates, and needs only one round trip for a deposit.
 SLOW_DEVICE_EXTRA_COUNT = 50
 # The gateway of an older cast has requested a deposit itself, or is about to.
@@ -27,12 +21,10 @@ REQUEST_TIMEOUT_S = 2 * timing.PEER_TIMEOUT_S
 class ExclusiveRequests:
     """Counts a request as a deposit until the ledger has it, or until it times out."""
 
-    def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
+    def __init__(self, context: NodeContext, history: ReserveHistory) -> None:
         self._context = context
-        self._clock = clock
+        self._history = history
         self._expiry_times_s: dict[int, float] = {}  # by voter index
-        # Each monotonic time at which the ledger had more deposits, and the next number then.
-        self._samples: deque[tuple[float, int]] = deque()
 
     def is_requested(self, voter_index: int) -> bool:
         """Return whether this lobby awaits the deposit of `voter_index`."""
@@ -44,8 +36,10 @@ class ExclusiveRequests:
         is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
-        self._remove_finished_requests()
-        extra_count = SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._is_set_due()
+        self.remove_finished_requests()
+        extra_count = (
+            SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._history.is_set_due()
+        )
         missing_count = deposits.reserve_size - deposits.pending.exclusive_count
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
@@ -55,28 +49,8 @@ class ExclusiveRequests:
         runtime.send(ticket.gateway, RequestExclusiveDeposit(ticket.voter_index, ticket.join_id))
         return True
 
-    def check_timers(self) -> None:
-        """Record the deposits' ages. Call it on every tick, since the root moves."""
-        samples, next_number = self._samples, self._context.state.deposits.recorded_count
-        now_s = self._context.runtime.get_monotonic_s()
-        if not samples or samples[-1][1] != next_number:
-            samples.append((now_s, next_number))
-        while len(samples) > 1 and now_s - samples[1][0] >= TURNOVER_AGE_S:
-            samples.popleft()
-        self._remove_finished_requests()
-
-    def _is_set_due(self) -> bool:
-        oldest = next(self._context.state.deposits.pending.iterate_deposits(), None)
-        if oldest is None:
-            return False
-        now_s = self._context.runtime.get_monotonic_s()
-        recorded_s = next(
-            (time_s for time_s, next_number in self._samples if oldest.number < next_number), now_s
-        )
-        is_closing = self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S
-        return now_s - recorded_s >= (CLOSING_TURNOVER_AGE_S if is_closing else TURNOVER_AGE_S)
-
-    def _remove_finished_requests(self) -> None:
+    def remove_finished_requests(self) -> None:
+        """Forget the requests that are recorded or have timed out."""
         state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
         self._expiry_times_s = {
             voter: expires_s

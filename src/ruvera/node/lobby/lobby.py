@@ -17,6 +17,7 @@ from ruvera.election.limits import MIN_SET_SIZE, SPARE_MEMBER_COUNT, compute_con
 from ruvera.errors import VerificationError
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.exclusive_requests import ExclusiveRequests
 from ruvera.node.lobby.messages import (
@@ -67,12 +68,18 @@ class _Seat(NamedTuple):
 class Lobby:
     """Keeps the latest ticket of each voter. A voter whom a replay displaces still deposits."""
 
-    def __init__(self, context: NodeContext, placement: Placement, clock: ElectionClock) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        placement: Placement,
+        clock: ElectionClock,
+        reserve_history: ReserveHistory,
+    ) -> None:
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
         self._clock = clock
-        self._requests = ExclusiveRequests(context, clock)
+        self._requests = ExclusiveRequests(context, reserve_history)
         # Both by voter index, in order of arrival.
         self._waiting: dict[int, _WaitingTicket] = {}
         self._seats: dict[int, _Seat] = {}
@@ -199,7 +206,7 @@ class Lobby:
             self._has_backlog = False
             self._runtime.broadcast(self._context.replica.live_servers, TicketsDiscarded())
         self._remove_lost_seats(now_s)
-        self._requests.check_timers()
+        self._requests.remove_finished_requests()
         if not self._waiting:
             return
         self._remove_stale_tickets(now_s)
