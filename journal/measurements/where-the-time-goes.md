@@ -85,3 +85,5 @@ So they cannot show a gain in CPU time. That commit also replaced the reserve ev
 - Run C's cold start elected server 195, in the worst region. The typical cast at 40,000 a minute then took 1.48 s instead of 1.17.
 - In run E, 99% of the slowest 1% had deposited, mostly without ever getting a roster. They waited about 12 s for a set.
 - At 146,000 a minute a ballot took 67 packets and 138 KB on the servers, sent and received.
+
+**The third question.** With the shorter rounds and the fewer deposits, which rate holds a p99 of 5 s, and are the targets for a region's loss and for the reference ballot met?
