@@ -14,6 +14,7 @@ Models wrote every review here; none is an expert audit.
 - [Each round is appended to a log file](decisions/append-only-log.md)
 - [Earlier releases are read by an archive](decisions/archive.md)
 - [Arrival tokens](decisions/arrival-tokens.md)
+- [Who may pause the grace for a backlog](decisions/backlog-pause.md)
 - [Fewer bytes and cheaper proofs for a ballot](decisions/ballot-bytes-and-proofs.md)
 - [The cost of a ballot outside consensus](decisions/ballot-cpu.md)
 - [Applying a round as a batch](decisions/batch-application.md)
@@ -29,6 +30,7 @@ Models wrote every review here; none is an expert audit.
 - [Cluster sizes 20, 25, 32 and 50](decisions/cluster-size.md)
 - [A cold start on a full ledger](decisions/cold-start-under-load.md)
 - [Shortening the commit step](decisions/commit-latency.md)
+- [An entry's serial waits, and the leader's region](decisions/commit-waits.md)
 - [The confirmation quorum, and peers that lie to a coordinator](decisions/confirmation-quorum.md)
 - [What a connection costs a device and its gateway](decisions/connection-cost.md)
 - [The path from the roster to the leader](decisions/critical-path.md)
@@ -105,6 +107,7 @@ Models wrote every review here; none is an expert audit.
 - [The time to replay a ledger](decisions/replay-time.md)
 - [Replayed joins](decisions/replayed-joins.md)
 - [Report expiry, and 33 liveness failures](decisions/report-expiry.md)
+- [Hysteresis for the reserve, and fallbacks in a surge](decisions/reserve-hysteresis.md)
 - [When the root replaces the reserve](decisions/reserve-turnover.md)
 - [A dropped set is restored, and never summed anew](decisions/restored-sets.md)
 - [Roles on as few servers as the load needs](decisions/roles-on-few-servers.md)
@@ -190,6 +193,7 @@ Models wrote every review here; none is an expert audit.
 - [Tests on real processes after the old lobby's deletion](reviews/old-lobby-process-tests.md)
 - [The tests of the deleted lobby](reviews/old-lobby-tests.md)
 - [The unit tests of the deleted lobby](reviews/old-lobby-unit-tests.md)
+- [Outside check of the speed work of 0.6.0](reviews/outside-check-speed-0.6.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
 - [The last checks of 0.5.0](reviews/release-0.5-checks.md)
