@@ -144,7 +144,7 @@ It read the changed lines of each modified file, but few of the new test files, 
 | A region's stall of 0.25 s begins just after a reply | It now tests the favorable phase. At 681404f9 and now, 5 of 10 phases evict the region, so the old test passed by its phase. A new test requires that 0.2 s evicts nobody, at five phases. |
 | The lower bound of `grace_ballot_count` | It now follows the documented definition. The old bound rejected a correct certificate. |
 | The late source's copies never arrive in `test_server_is_not_ready_while_its_source_answers_too_late_to_be_live` | A server with a valid copy is rightly ready. Which commit changed the timing is unknown. |
-| Every older test of a recovery passes the waiver | That is the former behavior. But no test with real processes has the default, waiting recovery. |
+| Older tests that recover without running trustees pass the waiver | That is the former behavior. `test_ledger_faults.py` and `test_mirror.py` keep the default on real processes. |
 | The ledger monitor skips a dropped branch beyond the ledger's length | It applies only to a server that is already known to replay a dropped branch. Seed 9400032's test does not assert that it still reaches this case. |
 
 ### As strict, or stricter
