@@ -120,7 +120,7 @@ None of them failed on the product. These changes in the same commit are not str
 
 ## The speed work and the last fixes
 
-A third model checked every test and monitor that changed after 681404f9, including the remedies above. It wrote none of them.
+A third model checked every test and monitor that changed from 681404f9 to 9e62d4da, including the remedies above. It wrote none of them.
 It read the changed lines of each modified file, but few of the new test files, and did not read `vectors.json`. It ran no browser or end-to-end test.
 
 ### Weaker, and restored
@@ -146,6 +146,8 @@ It read the changed lines of each modified file, but few of the new test files, 
 | The late source's copies never arrive in `test_server_is_not_ready_while_its_source_answers_too_late_to_be_live` | A server with a valid copy is rightly ready. Which commit changed the timing is unknown. |
 | Older tests that recover without running trustees pass the waiver | That is the former behavior. `test_ledger_faults.py` and `test_mirror.py` keep the default on real processes. |
 | The ledger monitor skips a dropped branch beyond the ledger's length | It applies only to a server that is already known to replay a dropped branch. Seed 9400032's test does not assert that it still reaches this case. |
+| The pacing's tests import its constants, and so follow them to 40 entries and 0.09 s | No assertion changed. |
+| Above a sustained 80,000 casts a minute, a fallback is requested after 6 s | No older test changed, since none has that rate. **The promise is weaker there**: a member who stays 3 s is not counted if the cluster then fails. |
 
 ### As strict, or stricter
 
