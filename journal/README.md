@@ -36,6 +36,7 @@ Models wrote every review here; none is an expert audit.
 - [The path from the roster to the leader](decisions/critical-path.md)
 - [Commitments and proofs](decisions/crypto-primitives.md)
 - [Fixed against adaptive grace](decisions/deal-grace.md)
+- [Testing the checks that a server leaves to others](decisions/delegated-checks.md)
 - [Deployment tools](decisions/deployment-tools.md)
 - [Deposits under overload](decisions/deposit-feedback.md)
 - [How the servers record deposits and assemble sets](decisions/deposit-holders.md)

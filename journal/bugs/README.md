@@ -309,7 +309,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K308 | fixed before any release: a tick proved a correct clock slow | test_clock_errors.py | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
 | K309 | fixed: one gateway could stall a cast for a whole short grace, also by claiming a queue | test_malicious_servers.py; test_lying_gateway.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
-| K310 | fixed unless the operators waive the trustees: a recovery dropped a set, whose restoration took the reserve | test_recovery_with_trustees.py; test_random_faults.py; test_dropped_sets.py | [recovery-waits-for-trustees](../decisions/recovery-waits-for-trustees.md) |
+| K310 | open (xfail) after `--without-trustees`, and otherwise fixed: a recovery dropped a set, whose restoration took the reserve | test_dropped_sets.py::test_later_fallback_depositors_are_counted_beside_a_restored_set; test_recovery_with_trustees.py | [recovery-waits-for-trustees](../decisions/recovery-waits-for-trustees.md) |
 | K311 | fixed: a cold start waited 60 s for a mirror's offer | tests/trustee/test_interrupted_offer.py::test_offered_commit_is_adopted_without_the_mirror_if_the_log_has_its_entries | [k311-withdrawn-mirror-offer](k311-withdrawn-mirror-offer.md) |
 | K312 | fixed: members were exposed when a failed coordinator's roster had reached only them | test_server_scenarios.py | [changed-tests-0.6](../reviews/changed-tests-0.6.md) |
 | K360 | fixed before any release: one server could make a successor keep a roster with an invalid reserve proof | test_roster_copies.py | [speed-changes-0.6](../reviews/speed-changes-0.6.md) |
@@ -317,4 +317,4 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K362 | fixed before any release: `f` malicious servers and one busy one could move the deadline by 300 s. A limit with a majority's overload | test_backlog_at_close.py::test_malicious_server_and_one_queue_admit_no_late_voter | [backlog-pause](../decisions/backlog-pause.md) |
 | K363 | fixed before any release: a forged dissolve proof stopped mirrors and trustees | tests/trustee/test_verification_workers.py | [speed-changes-0.6](../reviews/speed-changes-0.6.md) |
 | K380 | fixed before any release: a listener's append during a replay built a speculative state without the next committed entry | tests/ledger/test_machine.py::test_append_by_a_batch_listener_during_a_replay_follows_all_entries | [batch-application](../decisions/batch-application.md) |
-| K390 | fixed: a peer's reset logged a harmless warning | tests/server/test_logs.py | [load-shedding](../decisions/load-shedding.md) |
+| K390 | fixed: a peer's reset logged a harmless warning | tests/server/test_logs.py | |
