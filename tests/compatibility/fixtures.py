@@ -31,8 +31,8 @@ def read_tree(*directories):
     return {path: path.is_file() and path.read_bytes() for path in paths}
 
 
-def run_command(arguments, expected_exit_code=0):
-    result = CliRunner().invoke(main, arguments.split(), catch_exceptions=False)
+def run_command(arguments, expected_exit_code=0, input_text=None):
+    result = CliRunner().invoke(main, arguments.split(), input_text, catch_exceptions=False)
     assert result.exit_code == expected_exit_code, result.output
     return result
 

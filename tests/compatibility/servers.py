@@ -1,4 +1,4 @@
-"""Runs the servers of a fixture election."""
+"""Runs the servers, the trustees and the mirror of a fixture election."""
 
 import fcntl
 import tempfile
@@ -10,6 +10,8 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.election.manifest import Manifest, ServerInfo, load_manifest
 from tests.end_to_end.commands import start_ruvera, wait_until
+
+TRUSTEE_NAMES = ["anna", "ben"]
 
 
 def format_server_options(name: str) -> str:
@@ -39,3 +41,23 @@ def start_servers(directory: Path) -> Iterator[Manifest]:
             stack.enter_context(start_ruvera(directory, arguments, log))
         wait_until(lambda: all(map(is_server_ready, manifest.servers)), timeout_s=120)
         yield manifest
+
+
+@contextmanager
+def start_trustees(directory: Path) -> Iterator[None]:
+    with ExitStack() as stack:
+        for name in TRUSTEE_NAMES:
+            log = stack.enter_context((directory / f"{name}.log").open("a"))
+            stack.enter_context(
+                start_ruvera(directory, f"trustee run {format_server_options(name)}", log)
+            )
+        yield
+
+
+@contextmanager
+def start_mirror(directory: Path) -> Iterator[None]:
+    with (
+        (directory / "mirror.log").open("a") as log,
+        start_ruvera(directory, "mirror --election election --data data/mirror", log),
+    ):
+        yield

@@ -20,7 +20,8 @@ from tests.compatibility.fixtures import (
 EXPORT = "export --election election --output exported"
 ALL_DIRECTORIES = "--data data/north data/east data/south"
 ELECTIONS = sorted(
-    (path.parent.name, path.name.partition("-")[0]) for path in FIXTURES.glob("release-*/*.tar.xz")
+    (path.parent.name, path.name.partition("-")[0])
+    for path in FIXTURES.glob("release-*/*-election.tar.xz")
 )
 
 
