@@ -8,4 +8,5 @@
 - **Test.** `test_voter_whose_gateway_withholds_its_deposit_in_a_short_grace_is_counted`, which failed before.
 - **A false queue** held a cast for 200 s even then. That timeout is now a third of the time until the end of the grace, and at least the other one. It is unchanged for a cast that starts 800 s or more before that end.
   A third of the grace itself was rejected: it would cost handshakes in every overload, and [45 s did](k27-chosen-voter.md). Test: `test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted`.
-- **Limit.** Three malicious gateways in a row still use up a short grace. A device whose clock is minutes slow still waits for 200 s in a false queue.
+- **Limit.** Three malicious gateways in a row still use up a short grace, and so do two false queues that the device chose itself.
+  [K465](k465-false-queue-and-slow-clock.md) replaced the timeout for casts before the closing time.

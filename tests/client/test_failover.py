@@ -55,7 +55,7 @@ def test_server_order_alternates_regions_and_covers_every_server(ledger, region)
     [
         (frames.WaitReason.LOBBY, 1250, 0.01, 45),
         (frames.WaitReason.IDLE, 60_000, 0.5, 45),
-        (frames.WaitReason.QUEUED, 1250, 0.5, 200),
+        (frames.WaitReason.QUEUED, 1250, 0.5, 260 / 3),
     ],
 )
 def test_client_leaves_a_gateway_that_only_sends_heartbeats(

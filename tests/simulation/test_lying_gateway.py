@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from ruvera.protocol.frames import (
     Deal,
     Deposit,
+    Hello,
+    RetryAfter,
     Roster,
     Waiting,
     WaitReason,
@@ -14,9 +16,40 @@ from ruvera.protocol.frames import (
 )
 from ruvera.serialization import encode
 from tests.simulation.harness.device_socket import DeviceSocket
+from tests.simulation.harness.gateways import restrict_gateways
 from tests.simulation.harness.scenarios import add_voters, assert_counted, withhold_tickets
 
 GATEWAY = 2
+
+
+def claim_queues(monkeypatch, servers):
+    """Make `servers` answer a Hello only with a queue's heartbeats.
+
+    The honest session ends first, since its timeouts would otherwise redirect the device.
+    """
+    deliver_to_server = DeviceSocket.deliver_to_server
+
+    def send_heartbeats(socket):
+        socket.send_to_device(encode(Waiting(2000, False, WaitReason.QUEUED)))
+        socket.host.world.schedule(1, send_heartbeats, socket)
+
+    def withhold_hello(socket, data):
+        if socket.host.index in servers and isinstance(frame := decode_device_frame(data), Hello):
+            socket.hello = frame
+            socket.runtime.execute(socket._session.handle_disconnect, ())
+            send_heartbeats(socket)
+        else:
+            deliver_to_server(socket, data)
+
+    monkeypatch.setattr(DeviceSocket, "deliver_to_server", withhold_hello)
+
+
+def list_cast_sockets(election, device):
+    return [
+        socket
+        for socket in election.sockets
+        if socket.hello and socket.hello.join.header.voter_index == device.row.voter_index
+    ]
 
 
 @pytest.mark.parametrize("grace_s", [30, 300])
@@ -92,16 +125,43 @@ def test_voter_whose_gateway_withholds_its_ticket_is_counted(election, monkeypat
 def test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted(
     election, monkeypatch, cast_delay_s
 ):
-    send_to_device = DeviceSocket.send_to_device
-
-    def claim_queue(socket, data):
-        if socket.host.index == GATEWAY and socket.hello:
-            data = encode(Waiting(60_000, False, WaitReason.QUEUED))
-        send_to_device(socket, data)
-
-    monkeypatch.setattr(DeviceSocket, "send_to_device", claim_queue)
+    claim_queues(monkeypatch, [GATEWAY])
     election.schedule_close(2)
     [device] = add_voters(election, 1, region=GATEWAY, reading_s=1 + cast_delay_s)
     election.wait_until(lambda: device.deposit_s, 1 + cast_delay_s + 70, "deposit")
     assert device.deposit_s > device.row.arrival_s + 10
+    assert_counted(election, [device])
+
+
+@pytest.mark.parametrize("grace_s", [30, 260])
+def test_voter_with_a_slow_clock_whose_gateway_claims_a_queue_is_counted(
+    election, monkeypatch, grace_s
+):
+    claim_queues(monkeypatch, [GATEWAY])
+    election.schedule_close(2)
+    reading_s = 1 + grace_s / 3
+    [device] = add_voters(election, 1, region=GATEWAY, reading_s=reading_s, clock_offset_s=-3600)
+    election.wait_until(lambda: device.deposit_s, grace_s, "deposit")
+    assert device.deposit_s > device.row.arrival_s + 10
+    assert_counted(election, [device])
+
+
+@pytest.mark.parametrize("server_count", [9])
+@pytest.mark.parametrize(
+    ("grace_s", "referral_delay_s", "clock_offset_s"), [(30, 1, 0), (260, 80, -3600)]
+)
+def test_voter_who_is_referred_to_a_second_false_queue_is_counted(
+    election, monkeypatch, grace_s, referral_delay_s, clock_offset_s
+):
+    accomplice = GATEWAY + 1
+    claim_queues(monkeypatch, [GATEWAY, accomplice])
+    election.schedule_close(2)
+    with restrict_gateways(election, [GATEWAY]):
+        [device] = add_voters(election, 1, region=GATEWAY, clock_offset_s=clock_offset_s)
+        election.wait_until(lambda: list_cast_sockets(election, device), 10, "Hello")
+    election.world.run_for(referral_delay_s)
+    [socket] = list_cast_sockets(election, device)
+    socket.send_to_device(encode(RetryAfter(0, accomplice)))
+    election.wait_until(lambda: device.deposit_s, grace_s - referral_delay_s, "deposit")
+    assert list_cast_sockets(election, device)[1].host.index == accomplice
     assert_counted(election, [device])

@@ -102,7 +102,8 @@ class GatewayLink:
                 self.backoff.reset()  # The gateway has admitted the cast.
             if reason is WaitReason.QUEUED:
                 self._was_queued = True
-                self._queueing_servers.add(self.gateway.server.name)
+                if not self._was_referred:
+                    self._queueing_servers.add(self.gateway.server.name)
             timeout_s = (
                 self._get_queued_timeout_s() if self._was_queued else self.progress_timeout_s
             )
@@ -186,9 +187,13 @@ class GatewayLink:
         await self._close_gateway("the client is done")
 
     def _get_queued_timeout_s(self) -> float:
-        """Each further gateway that states a queue makes a real overload more likely."""
-        factor = QUEUED_TIMEOUT_FACTOR ** min(len(self._queueing_servers) - 1, MAX_QUEUED_EXPONENT)
-        return min(factor * self.queued_timeout_s, QUEUED_PROGRESS_TIMEOUT_S)
+        """Each further gateway that states a queue makes a real overload more likely.
+
+        A gateway that another has named does not count, since it may be that one's accomplice.
+        """
+        exponent = min(max(len(self._queueing_servers) - 1, 0), MAX_QUEUED_EXPONENT)
+        timeout_s = QUEUED_TIMEOUT_FACTOR**exponent * self.queued_timeout_s
+        return min(timeout_s, QUEUED_PROGRESS_TIMEOUT_S)
 
     def _start_connect(self) -> asyncio.Task[Gateway]:
         if self._connect_task is None:

@@ -179,8 +179,11 @@ class Device:
         return self._clock.get_cast_duration_s()
 
     def get_time_until_grace_end_s(self) -> float:
-        """Return how long a deposit can still be recorded, by this device's clock."""
-        return self._tracker.closes_at_s + self._manifest.grace_s - self.wall_clock()
+        """Return how long a deposit can still be recorded, by this device's clock.
+
+        That clock may be slow and the gateway may lie, so the result is at most the grace.
+        """
+        return self._manifest.grace_s - max(self.wall_clock() - self._tracker.closes_at_s, 0.0)
 
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""

@@ -80,7 +80,10 @@ export class GatewayLink {
   /** Starts a failover unless the gateway sends a frame within `delayMs`. */
   expectFrame(delayMs: number, isQueued = false): void {
     this.#wasQueued ||= isQueued;
-    if (isQueued && this.connection) this.#queueingServers.add(this.connection.server.name);
+    // A gateway that another has named may be that one's accomplice.
+    if (isQueued && this.connection && !this.#wasReferred) {
+      this.#queueingServers.add(this.connection.server.name);
+    }
     const roundTripMs = this.connection?.roundTripMs ?? 0;
     // On a slow link, even an immediate answer takes longer than the slack.
     this.#isTimeoutRoutine = delayMs === 0 && roundTripMs > FRAME_SLACK_MS;

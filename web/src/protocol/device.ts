@@ -172,9 +172,13 @@ export class Device {
       : this.#tracker.clock.getCastDurationMs();
   }
 
-  /** Returns how long a deposit can still be recorded, by this device's clock. */
+  /**
+   * Returns how long a deposit can still be recorded, by this device's clock.
+   *
+   * That clock may be slow and the gateway may lie, so the result is at most the grace.
+   */
   getTimeUntilGraceEndMs(): number {
-    return 1000 * (this.#tracker.closesAtS + this.manifest.graceS) - Date.now();
+    return 1000 * this.manifest.graceS - Math.max(Date.now() - 1000 * this.#tracker.closesAtS, 0);
   }
 
   /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */

@@ -101,6 +101,29 @@ describe("GatewayLink", () => {
     },
   );
 
+  test.each([
+    [false, 36],
+    [true, 12],
+  ])("leaves a second queue (referred: %s) after %i s", async (isReferred, timeoutS) => {
+    const { link } = await createLink();
+    link.queuedTimeoutMs = 12_000;
+    link.expectFrame(1250, true);
+    const otherServer = manifest.servers.find((server) => server !== link.connection?.server);
+    link.disconnect(0, isReferred ? otherServer : undefined);
+    await vi.advanceTimersByTimeAsync(0);
+    await link.receive();
+    const { connection } = link;
+    let elapsedS = 0;
+    for (; link.connection === connection && elapsedS < 285; elapsedS++) {
+      link.expectFrame(1250, true);
+      await vi.advanceTimersByTimeAsync(1000);
+      connection?.frames.push(new Uint8Array(1));
+      await link.receive();
+    }
+    expect(elapsedS).toBe(timeoutS);
+    link.close();
+  });
+
   test.each([0, 1, 2, 3, 4, 5])(
     "leaves the failed region after %i abandoned failovers",
     async (abandonedCount) => {
