@@ -1,13 +1,26 @@
 """Followers depose a leader that ignores their submissions, and no other."""
 
+from itertools import count
+
 import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.messages import AcknowledgementBatch, FetchReply, IgnoredEntry, Submit
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.consensus.submission_queue import MAX_UNCOMMITTED_BYTES, MAX_UNCOMMITTED_ENTRIES
-from ruvera.consensus.submissions import CENSORSHIP_AGE_S, COMPLAINT_AGE_S, RESEND_AGE_S
+from ruvera.consensus.submission_queue import (
+    FORWARDING_SENDER,
+    MAX_UNCOMMITTED_BYTES,
+    MAX_UNCOMMITTED_ENTRIES,
+    SubmissionQueue,
+)
+from ruvera.consensus.submissions import (
+    CENSORSHIP_AGE_S,
+    COMPLAINT_AGE_S,
+    MAX_DEFERRED_PAYLOADS,
+    RESEND_AGE_S,
+)
 from ruvera.election.entries import TermStarted, encode_entry
+from ruvera.election.limits import compute_max_subtotal_bytes
 from tests.consensus.support.large_rounds import deliver_large_round
 from tests.consensus.support.messages import request_vote
 from tests.support.malicious_replica import Attack
@@ -99,6 +112,42 @@ def test_one_server_cannot_fill_the_queue_of_the_leader(payload_count, payload_s
     for _ in range(payload_count):
         cluster.deliver_message(liar, leader, Submit(cluster.create_payload().ljust(payload_size)))
     cluster.commit_payloads()
+
+
+def test_flood_through_relays_starves_no_submission():
+    cluster = start_cluster(5)
+    leader, (liar, victim, *relays) = cluster.find_leader(), cluster.list_followers()
+    batches = cluster.record_messages(AcknowledgementBatch)
+    cluster.world.run_for(1)
+    acknowledgement = next(message for sender, _, message in batches if sender == liar)
+    payload_size = compute_max_subtotal_bytes(cluster.manifest)
+
+    def send_flood():
+        for _ in range(MAX_DEFERRED_PAYLOADS):
+            direct, *relayed = (cluster.create_payload().ljust(payload_size) for _ in range(3))
+            cluster.deliver_message(liar, leader, Submit(direct))
+            for relay, item in zip(relays, relayed, strict=True):
+                cluster.deliver_message(liar, relay, replace(acknowledgement, payloads=(item,)))
+        cluster.world.run_for(0.01)
+
+    for _ in range(100):
+        send_flood()
+    payload, end_s = cluster.create_payload(), cluster.world.now_s + COMPLAINT_AGE_S
+    cluster.get_replica(victim).submit(payload)
+    while payload not in cluster.committed_indexes and cluster.world.now_s < end_s:
+        send_flood()
+    assert payload in cluster.committed_indexes
+    assert cluster.find_leader() == leader
+
+
+@pytest.mark.parametrize("fault_limit", [1, 2, 4])
+@pytest.mark.parametrize("payload_size", [8, 16 * 1024])
+def test_malicious_and_forwarding_senders_leave_room_in_the_queue(fault_limit, payload_size):
+    queue, numbers = SubmissionQueue(fault_limit), count()
+    for sender in (FORWARDING_SENDER, *range(fault_limit)):
+        while queue.has_capacity(sender, payload := next(numbers).to_bytes(payload_size)):
+            queue.add_payload(sender, payload)
+    assert queue.has_capacity(fault_limit, b"honest")
 
 
 def test_leader_is_deposed_only_if_a_quorum_suspects_it():

@@ -57,6 +57,7 @@ from ruvera.consensus.startup.rollback import CommitRecorder
 from ruvera.consensus.startup.segments import build_segment, load_segment
 from ruvera.consensus.store import initialize_storage
 from ruvera.consensus.submission_batcher import SubmissionBatcher
+from ruvera.consensus.submission_queue import FORWARDING_SENDER
 from ruvera.consensus.submissions import Submissions
 from ruvera.consensus.view_change import ViewChange
 from ruvera.consensus.witnesses import WitnessReport, WitnessRequest
@@ -501,7 +502,7 @@ class Replica:
         elif batch.term == self.term:
             self._leader.handle_acknowledgements(batch.items)
             for payload in batch.payloads:
-                self._handle_submit(sender, Submit(payload))
+                self._handle_submit(FORWARDING_SENDER, Submit(payload))
         elif batch.term > self.term and self._view_change.accept_later_term(sender, batch.term):
             self._step_down()
             self._view_change.start_pre_vote(is_overdue=True)

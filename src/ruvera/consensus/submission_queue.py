@@ -7,13 +7,21 @@ from ruvera.consensus.payloads import MAX_BATCH_BYTES, MAX_BATCH_ENTRIES
 
 MAX_UNCOMMITTED_ENTRIES = MAX_BATCH_ENTRIES
 MAX_UNCOMMITTED_BYTES = 32 * 1024 * 1024
+# The sender of every payload from a relay or a batcher. Those forward for any server, so with
+# shares of their own, one server could use them all.
+FORWARDING_SENDER = -1
+FORWARDED_SHARE = 0.25
 
 
 class SubmissionQueue:
-    """Admits payloads within limits that last until they commit. f senders cannot use them all."""
+    """Admits payloads within limits that last until they commit.
+
+    f senders and FORWARDING_SENDER together cannot use them all, so a direct retry finds room.
+    """
 
     def __init__(self, fault_limit: int) -> None:
-        self._share_count = fault_limit + 1
+        # This is 1 without malicious servers. Otherwise f such shares are less than the remainder.
+        self._direct_share = 1 / (1 + fault_limit / (1 - FORWARDED_SHARE))
         self._queue: deque[bytes] = deque()
         self._rejoin_payloads: dict[int, bytes] = {}
         self._senders: dict[bytes, int] = {}
@@ -28,8 +36,9 @@ class SubmissionQueue:
 
     def has_capacity(self, sender: int, payload: bytes) -> bool:
         """Return whether `payload` is within the limits, and no retry of an uncommitted one."""
-        entry_count = max(len(self._senders), self._share_count * self._entry_counts[sender])
-        byte_count = max(self._total_bytes, self._share_count * self._byte_counts[sender])
+        share = FORWARDED_SHARE if sender == FORWARDING_SENDER else self._direct_share
+        entry_count = max(len(self._senders), self._entry_counts[sender] / share)
+        byte_count = max(self._total_bytes, self._byte_counts[sender] / share)
         return (
             payload not in self._senders
             and entry_count < MAX_UNCOMMITTED_ENTRIES
