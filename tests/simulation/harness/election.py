@@ -170,7 +170,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self._exit_stack = ExitStack()
         self.sockets: list[DeviceSocket] = []
         self.marked_voters: set[int] = set()  # for whom the officer has submitted a postal mark
-        self.paper_counts: tuple[int, ...] = ()  # of one question, once the officer has entered any
+        self.paper_counts: tuple[tuple[int, ...], ...] = ()  # by question, once they are entered
         self.fault_names: list[str] = []
         self.fault_intervals_s: list[tuple[float, float]] = []
         self.timely_voter_counts: Counter[str] = Counter()  # by outcome, once there is a result

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Container
 from functools import partial
+from operator import sub
 
 from msgspec.structs import replace
 
@@ -185,8 +186,8 @@ def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[Ser
     results = []
     for host in hosts:
         counts = list(map(list, host.program.context.state.tally.counts))
-        for option, paper_count in enumerate(election.paper_counts):
-            counts[0][option] -= paper_count
+        for question, paper_counts in enumerate(election.paper_counts):
+            counts[question] = list(map(sub, counts[question], paper_counts))
         results.append(ServerResult(host.index, counts if election.questions else counts[0]))
     return results
 

@@ -1,14 +1,16 @@
 """An officer who marks postal voters while members cast, and enters their paper ballots."""
 
+from random import Random
+
 from ruvera.election.entries import encode_entry
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.violations import ViolationError
 from tests.support.decisions import create_marks, create_paper_entry
+from tests.support.questions import count_answers, generate_answers
 
 TICK_INTERVAL_S = 1
 # They never cast, and are enough for paper ballots that are counted in any case.
 PAPER_VOTERS = range(1000, 1012)
-PAPER_COUNTS = (3, 9)
 # The probability, at each tick, of a mark for a member who is about to cast or has just done so.
 RACE_PROBABILITY = 0.2
 
@@ -18,6 +20,9 @@ class PostalOfficer:
 
     def __init__(self, election: SimulatedElection) -> None:
         self._election = election
+        questions, rng = election.manifest.questions, Random("paper")
+        ballots = [generate_answers(questions, rng) for _ in PAPER_VOTERS]
+        self._paper_counts = count_answers(questions, ballots)
         election.fault_names.append("postal_marks")
         self._handle_tick()
 
@@ -31,8 +36,8 @@ class PostalOfficer:
         if not context.replica.is_live or state.election_key is None:
             return
         if state.is_awaiting_paper and state.is_online_total_final:
-            election.paper_counts = PAPER_COUNTS
-            entry = create_paper_entry(state, sum(PAPER_COUNTS), (PAPER_COUNTS,))
+            election.paper_counts = self._paper_counts
+            entry = create_paper_entry(state, len(PAPER_VOTERS), self._paper_counts)
         elif state.grace_ended_index is not None:
             return
         elif PAPER_VOTERS[0] not in state.amendments.postal_voters:
