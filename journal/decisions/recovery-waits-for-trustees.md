@@ -37,5 +37,5 @@ The old rule is the mutant `recovery_ignores_trustees`, and fails at seed 23. Wa
 ## What remains
 
 - After the waiver, all three outcomes are still possible. The scenario keeps that case with all its faults, and adds twelve later members, with whom everyone who has a deposit must be counted.
-- A set that only absent trustees have seen was never released, and can be dropped. Its restoration can still take the reserve.
+- A set that only absent trustees have seen was never released, and can be dropped. Its restoration [no longer takes the reserve](restoration-and-the-reserve.md) once `t` trustees have checked the kept deposits.
 - A commit that a trustee shows, but does not supply for a minute, is given up like any mirror's.

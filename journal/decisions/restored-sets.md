@@ -45,8 +45,7 @@ Members who wait for the resumption could lose the set for everyone, so a runnin
 | The ledger queues the entry, and the resumption opens the set | Exact, but it adds ledger state, and a second way to open a set that gateways, copiers, trustees and auditors must follow. |
 | **A server that refused the entry only for the pause submits it at the resumption** | Chosen. It is 35 lines outside the ledger, on which no safety rule depends. Without it, the trustee's next retry comes up to 4 s later. |
 
-Two limits remain. A restored set that had spent the reserve spends it again, which one malicious trustee can cause for a set that nobody confirmed. Requiring a reserve
-would refuse the original case. And a second recovery can drop the newer deposit, after which no ledger knows of it.
+Two limits remain. A restored set that had spent the reserve [can spend it again](restoration-and-the-reserve.md). And a second recovery can drop the newer deposit, after which no ledger knows of it.
 
 ## The model
 

@@ -86,6 +86,20 @@ class Ledger:
         has_objection = any(not self.checks[deposit].get(item, True) for item in trustees)
         return deposit.is_exclusive and not is_exposed and not has_objection
 
+    def count_exclusive(self) -> int:
+        return sum(map(self.is_exclusive, self.pending.values()))
+
+    def is_checked_exclusive(self, deposit: Ballot) -> bool:
+        min_count = self.threshold - (self.mutant == "refuse_set_with_too_few_checks")
+        return self.is_exclusive(deposit) and sum(self.checks[deposit].values()) >= min_count
+
+    def would_take_reserve(self, members: tuple[Ballot, ...]) -> bool:
+        deposits = [self.pending[item.voter] for item in members if item.voter in self.pending]
+        has_other_voters = len(self.pending) > len(deposits) or bool(self.reservations)
+        count, taken_count = self.count_exclusive(), sum(map(self.is_checked_exclusive, deposits))
+        is_taken = count - taken_count < MIN_SET_SIZE <= count
+        return has_other_voters and is_taken and self.mutant != "restoration_takes_reserve"
+
     def list_available(self, trustees: tuple[int, ...]) -> list[Ballot]:
         return [
             deposit
@@ -225,8 +239,11 @@ class Ledger:
             or not (is_current or mutant == "restore_revoked_code")
             or not (is_free or mutant == "restore_busy_voter")
             or sum(x.is_exclusive and x.voter not in exposed for x in members) < MIN_SET_SIZE
+            or self.would_take_reserve(members)
         ):
             return False
+        checked_count = sum(map(self.is_checked_exclusive, self.pending.values()))
+        is_reserve_checked = MIN_SET_SIZE <= checked_count == self.count_exclusive()
         require_invariant(entry.has_proof, "proven deposit lost")
         self.used_ids.add(entry.number)
         self.open_sets[entry.number] = members
@@ -238,7 +255,9 @@ class Ledger:
             require_invariant(is_proven, "set has another than the proven deposit")
             self.pending.pop(deposit.voter, None)
             self.set_members.add(deposit.voter)
-        self.has_reserve &= sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE
+        if is_reserve_checked and (self.pending or self.reservations):
+            require_invariant(self.count_exclusive() >= MIN_SET_SIZE, "restoration ends reserve")
+        self.has_reserve &= self.count_exclusive() >= MIN_SET_SIZE
         return True
 
     def _apply_set_committed(self, entry: Entry) -> bool:
@@ -289,7 +308,7 @@ class Ledger:
         return self.is_abandoned
 
     def _apply_election_closed(self, _entry: Entry) -> bool:
-        has_last_set = sum(map(self.is_exclusive, self.pending.values())) >= MIN_SET_SIZE
+        has_last_set = self.count_exclusive() >= MIN_SET_SIZE
         has_last_set &= self.mutant != "close_without_last_set"
         is_settled = self.is_abandoned or not (has_last_set or self.open_sets)
         self.is_closed = self.has_grace_ended and not self.reservations and is_settled

@@ -54,6 +54,8 @@ LEDGER_MUTANTS = {
     "restore_before_resumption": "a set may be restored before the officer resumes voting",
     "restore_replaces_deposit": "a restored set may replace a voter's pending deposit",
     "restore_after_deletion": "a restored set may have a voter whose last deposit was deleted",
+    "restoration_takes_reserve": "a set that was never released may return and take the reserve",
+    "refuse_set_with_too_few_checks": "t - 1 checks show that a set was never released",
     "cold_start_ignores_mirror": "a cold start does not ask the trustees",
     "recovery_ignores_trustees": "a recovery does not wait for stopped trustees",
     "recovery_hears_too_few": "a recovery waits for only t - 1 trustees",

@@ -16,6 +16,7 @@ def test_design_satisfies_the_invariants():
         "no_restoration",
         "restore_unproven_set",
         "recovery_ignores_trustees",
+        "restoration_takes_reserve",
         "no_certificate",
         *GATEWAY_MUTANTS,
     ],

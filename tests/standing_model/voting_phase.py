@@ -79,6 +79,8 @@ class VotingPhase:
             self._record_opened_sets()
         if has_truncations and self.ledger.open_sets:
             self._restore_set_after_change()
+        elif has_truncations and self._opened_sets:
+            self._restore_set_after_later_deposits()
         self._close_election()
         for subtotal in self.ledger.subtotals:
             is_current = all(x.code_version >= self._officer_versions[x.voter] for x in subtotal)
@@ -148,6 +150,10 @@ class VotingPhase:
                 and item.code_version == ledger.code_versions[item.voter]
                 for item in members
             ):
+                if ledger.would_take_reserve(members):
+                    require_invariant(number not in self._released_sets, "released set refused")
+                    self._coverage["restorations refused for the reserve"] += 1
+                    continue
                 is_restored = ledger.apply_entry(Entry("set_restored", number, members, True))
                 require_invariant(is_restored, "dropped set stays uncounted")
                 self._coverage["restored sets"] += 1
@@ -182,6 +188,38 @@ class VotingPhase:
         self._coverage["restored sets"] += self._send_entry(
             Entry("set_restored", number, members, True)
         )
+
+    def _restore_set_after_later_deposits(self) -> None:
+        """Spend the reserve on a set, drop it, and restore it after further deposits."""
+        rng, ledger = self._rng, self.ledger
+        self._serial += 1
+        trustees = tuple(rng.sample(range(len(self._trustees)), self._threshold))
+        number, members = self._serial, tuple(ledger.list_available(trustees))
+        if not ledger.apply_entry(Entry("set_opened", number, members, True, trustees)):
+            return
+        self._record_opened_sets()
+        size = len(ledger.entries) - 1
+        for index, trustee in enumerate(self._trustees):
+            trustee.is_running = index in trustees
+        if rng.random() < 0.5:
+            self._run_trustees()
+        self._recover_ledger(rng.choice((size, rng.randint(size // 2, size))))
+        self._resume_voting()
+        self._repeat_fallbacks(members)
+        for _ in range(rng.randrange(4)):
+            self._send_deposits()
+        if rng.random() < 0.5:
+            # The trustees who were stopped and k - 1 malicious ones deny that the set existed.
+            deposits = tuple(item for item in members if item in self.ledger.pending.values())
+            entry = Entry("deposits_checked", self.ledger.recovery_count, deposits, True)
+            for index in {*range(len(self._trustees))} - {*trustees[self._count_faulty() :]}:
+                self.ledger.apply_entry(entry._replace(trustees=(index,)))
+            self._run_trustees()
+        self._verify_restoration()
+
+    def _count_faulty(self) -> int:
+        """Return k - 1, the number of trustees who may lie or lose their disks."""
+        return 2 * self._threshold - len(self._trustees) - 1
 
     def _restore_set(self) -> None:
         """As a malicious trustee, sign any set of any branch, or forge one from sent deposits."""
@@ -445,7 +483,7 @@ class VotingPhase:
         """Keep the longest copy of t trustees, of whom k - 1 lie or have lost their disks."""
         rng, ledger, trustees = self._rng, self.ledger, self._trustees
         answer_count = self._threshold - (self._mutant == "recovery_hears_too_few")
-        faulty_count = 2 * self._threshold - len(trustees) - 1
+        faulty_count = self._count_faulty()
         sizes = [item.mirror_size for item in rng.sample(trustees, answer_count - faulty_count)]
         # Any quorum of servers has the last recovery.
         entries = enumerate(ledger.entries, 1)

@@ -228,6 +228,19 @@ class DepositState:
         """Return how many of `summaries` are exclusive, and of a voter who is not exposed."""
         return sum(x.is_exclusive and not self.is_exposed(x.voter_index) for x in summaries)
 
+    def would_take_reserve(self, summaries: Iterable[DepositSummary]) -> bool:
+        """Return whether a dropped set was never released, and would end other voters' reserve.
+
+        Any `t` trustees include an honest confirmer of a released set, who checks none of its
+        voters as exclusive. Deposits with `t` such checks can therefore enter a new set instead.
+        """
+        pending = self.pending
+        members = list(filter(None, (self.get_pending_deposit(x.voter_index) for x in summaries)))
+        taken_count = sum(pending.is_checked_exclusive(item.number) for item in members)
+        has_other_voters = len(pending) > len(members) or self._reserved_count > 0
+        is_taken = pending.exclusive_count - taken_count < MIN_SET_SIZE <= pending.exclusive_count
+        return has_other_voters and is_taken
+
     def choose_trustees(self, candidates: Collection[int] | None = None) -> tuple[int, ...]:
         """Return the threshold of `candidates` with the most available deposits.
 

@@ -68,6 +68,7 @@ class PendingDeposits:
 
     def __init__(self, manifest: Manifest) -> None:
         self._fault_limit = manifest.trustee_count - manifest.trustee_threshold
+        self._threshold = manifest.trustee_threshold
         self._no_checks: _Checks = (None,) * manifest.trustee_count
         self._deposits: SortedDict = SortedDict()  # By number, like the next two.
         self._standings: dict[int, Standing] = {}
@@ -125,6 +126,11 @@ class PendingDeposits:
     def is_unusable(self, number: int) -> bool:
         """Return whether so many trustees cannot use the deposit that no set can take it."""
         return self._checks.get(number, ()).count(Check.UNUSABLE) > self._fault_limit
+
+    def is_checked_exclusive(self, number: int) -> bool:
+        """Return whether the deposit is exclusive, and `t` trustees have checked it as such."""
+        check_count = self._checks.get(number, ()).count(Check.EXCLUSIVE)
+        return check_count >= self._threshold and self._standings[number].may_be_exclusive
 
     def count_unchecked(self, trustee: int) -> int:
         """Return how many deposits have no check by `trustee`."""

@@ -130,7 +130,9 @@ def find_restoration_obstacle(state: ElectionState, entry: SetRestored) -> Rejec
         ):
             return Rejection.VOTER_NOT_FREE
     exclusive_count = deposits.count_exclusive(entry.deposits)
-    return Rejection.SET_TOO_SMALL if exclusive_count < MIN_SET_SIZE else None
+    if exclusive_count < MIN_SET_SIZE or deposits.would_take_reserve(entry.deposits):
+        return Rejection.SET_TOO_SMALL
+    return None
 
 
 def _hash_members(
