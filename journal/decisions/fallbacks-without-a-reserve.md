@@ -78,3 +78,23 @@ Its four mutants fail within 16 seeds: a deal or a fallback without the proof, a
 
 **What stays.** The proof does not expire, since a device knows neither the ledger's last recovery nor, reliably, the time. After a reserve was spent, dropped or voided, a malicious gateway can again get fallbacks.
 The first two need a forecast of 1,000 further voters or a recovery. The third needs one accomplice among the first ten depositors, and no further member on an honest gateway.
+
+## Why the proof still does not expire
+
+`test_fallback_requests.py` has the boundary. After a spent reserve, twelve members use a malicious gateway. With ten others on honest gateways, all 22 are counted. With nine, none of the 21 is, which is a strict expected failure.
+
+**No later rule can count them.** The gateway can make each device deal in a roster that no ledger has. Servers that collude can then release that cluster's sum, and no trustee can tell whether they did.
+A set that counted such a ballot toward its ten could differ from that sum by one ballot. So only the device can prevent the loss, before its deal or its fallback.
+
+**The device cannot decide that from old signatures.** Whatever an honest gateway sends while the reserve exists, a malicious one can replay after it has ended. The device needs a clock, or a signature that is newer than its join.
+
+| Option | Why not |
+| --- | --- |
+| The proof expires by the device's clock | A fast clock would refuse honest rosters, and delay 19 clustermates. A slow one keeps the bug, and so does every device until the expiry, since a recovery or a void cannot wait for it. |
+| The reserve is never spent before the grace ends | It covers neither recoveries nor voids. In slow traffic, each receipt would wait for 22 deposits instead of 10. |
+| The ledger skips the fallback of an unexposed voter while the reserve is short | A device that has dealt cannot upgrade, so its member is still not counted. It also loses honest fallbacks after a recovery. |
+| The roster has the `f + 1` attestations of its joins, and a request for a fallback `f + 1` signatures of its join | **This would fix it**, since attesters already test the reserve. Each roster would wait for a round trip that now overlaps the deals. Each fallback would need one just when servers are slow, or become exclusive. |
+
+The last option changes the critical path of every cast, in both devices, the coordinator and its takeover. It was neither built nor measured, so **K294 is an open bug, and no permanent limit**.
+It adds to a limit that honest servers have too: after the reserve has ended, ten further members must vote. With a malicious gateway, they must use another one.
+The simulation excuses exactly that, as `stale_reserve_proof`. Before, any spent reserve excused every depositor, however many members followed.

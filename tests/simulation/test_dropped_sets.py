@@ -1,5 +1,7 @@
 """A recovery drops a confirmed set while the trustees are stopped. They restore it later."""
 
+from collections import Counter
+
 import pytest
 
 from ruvera.consensus.startup.recovery import record_recovery_consent
@@ -9,6 +11,7 @@ from ruvera.election.entries import SubtotalCommitted, encode_entry
 from ruvera.ledger.deposits import UncountedReason
 from ruvera.node.deposits.messages import StoreSetEvidence
 from ruvera.serialization import encode
+from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.observers import list_entries, record_messages
 from tests.simulation.harness.recovery_steps import (
     NO,
@@ -16,6 +19,7 @@ from tests.simulation.harness.recovery_steps import (
     create_snapshots,
     resume_voting,
 )
+from tests.simulation.harness.uncounted_voters import classify_voters
 from tests.support.amendments import sign_next_amendment
 
 
@@ -215,8 +219,33 @@ def test_trustee_cannot_replace_later_deposits_by_an_unconfirmed_set(election, i
     assert wait_for_counts(election, election.trustees[3 * is_checked :]) == (0, 12)
 
 
-def deposit_beside_a_dropped_set(election):
-    """Drop a counted set, keep its 12 deposits, and let 3 more members deposit."""
+def add_later_depositors(election, count):
+    """Add members who never overlap, so that no peer cluster counts them."""
+    for _ in range(count):
+        election.wait_for_devices(election.add_leaving_devices(1, rtt_ms=70.0, choice=NO))
+
+
+def test_set_that_only_an_absent_trustee_confirmed_leaves_the_reserve(election):
+    add_depositors(election, 12)
+    election.world.run_for(3)
+    *present_trustees, absent_trustee = election.trustees
+    for trustee in present_trustees:
+        trustee.crash()
+    snapshots = create_snapshots(election)
+    election.wait_until(lambda: list_entries(election, SetConfirmed), 30, "confirmation")
+    recover_from_snapshots(election, snapshots)
+    election.schedule_close(600)
+    for trustee in present_trustees:
+        trustee.start()
+    election.world.run_for(5)
+    add_later_depositors(election, 3)
+    assert election.get_state().deposits.pending.fallback_count == 3
+    assert wait_for_counts(election, [absent_trustee]) == (12, 3)
+    assert not list_entries(election, SetRestored)
+
+
+def drop_released_set(election):
+    """Drop a counted set, keep its 12 deposits, and leave all trustees stopped."""
     for trustee in election.trustees:
         trustee.crash()
     add_depositors(election, 12)
@@ -225,26 +254,36 @@ def deposit_beside_a_dropped_set(election):
         trustee.start()
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     recover_from_snapshots(election, snapshots)
-    election.wait_for_devices(election.add_leaving_devices(3, rtt_ms=70.0, choice=NO))
 
 
-class UncountedDepositsError(Exception):
-    """The result lacks the ballots of members who had the proof of a deposit."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UncountedDepositsError, reason="K310: a restored set takes the reserve"
-)
-def test_later_fallback_depositors_are_counted_beside_a_restored_set(election):
-    deposit_beside_a_dropped_set(election)
-    counts = wait_for_counts(election, election.trustees)
-    if counts == (12, 0):
-        raise UncountedDepositsError
-    assert counts == (12, 3)
-
-
-def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks(election):
-    deposit_beside_a_dropped_set(election)
+@pytest.mark.parametrize("fallback_count", [3, 15])
+def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks(
+    election, fallback_count
+):
+    drop_released_set(election)
+    add_later_depositors(election, fallback_count)
     assert wait_for_counts(election, election.trustees) == (12, 0)
     reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
-    assert reasons == [UncountedReason.WAITING] * 3
+    assert reasons == [UncountedReason.WAITING] * fallback_count
+    outcomes = Counter(classify_voters(election).values())
+    assert outcomes == {"counted": 12, "reserve_in_dropped_set": fallback_count}
+
+
+@pytest.mark.parametrize(("exclusive_count", "expected_counts"), [(9, (12, 0)), (10, (12, 13))])
+def test_ten_members_after_the_restoration_let_the_fallbacks_count(
+    election, exclusive_count, expected_counts
+):
+    drop_released_set(election)
+    add_later_depositors(election, 3)
+    for trustee in election.trustees:
+        trustee.start()
+    election.wait_until(lambda: list_entries(election, SetRestored), 30, "restoration")
+    add_later_depositors(election, exclusive_count)
+    assert wait_for_counts(election, ()) == expected_counts
+
+
+def test_members_who_stay_after_a_waiver_are_counted_without_any_trustee(election):
+    """The reason for the limit above: exclusive deposits would leave these members uncounted."""
+    drop_released_set(election)
+    wait_for_receipts(election, election.add_devices(12, spread_s=30, rtt_ms=70.0))
+    assert sum(device.deposit_s is not None for device in election.devices[12:]) >= 10

@@ -148,6 +148,12 @@ class DepositMonitor:
             for item in list_recorded_deposits(entry, verdict)
         }
 
+    def has_dropped_last_set(self) -> bool:
+        """Return whether a recovery without the trustees has dropped the last set that opened."""
+        if not self.sets or not self._are_trustees_waived():
+            return False
+        return self._is_opening_dropped(next(reversed(self.sets.values())))
+
     def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
         """Return whether the current disk of an honest server has a share of a deposit."""
         disks = (host.disk for host in self._election.list_honest_hosts())
@@ -264,8 +270,8 @@ class DepositMonitor:
         disks = (disk for host in self._election.world.hosts for disk in host.list_disks())
         return any(LedgerStore(disk).read_trustee_waiver() for disk in disks)
 
-    def _is_set_dropped(self, open_set: OpenSet) -> bool:
-        """Return whether the ledger has a recovery, and no entry that opens or restores the set."""
+    def _is_opening_dropped(self, open_set: OpenSet) -> bool:
+        """Return whether the ledger has a recovery, and no SetOpened of `open_set`."""
         entries = [item[1:] for item in self._election.ledger.entries if item[2].is_accepted]
         summaries = tuple(member.summary for member in open_set.members)
         election_key = self._election.fetch_election_key().encode()
@@ -273,9 +279,15 @@ class DepositMonitor:
             self._manifest.digest, election_key, open_set.recovery_digest, summaries
         )
         return any(isinstance(entry, Recovered) for entry, _ in entries) and not any(
-            verdict.members_digest == digest
-            or (isinstance(entry, SetRestored) and entry.deposits == summaries)
-            for entry, verdict in entries
+            verdict.members_digest == digest for _, verdict in entries
+        )
+
+    def _is_set_dropped(self, open_set: OpenSet) -> bool:
+        """Return whether the ledger has a recovery, and no entry that opens or restores the set."""
+        summaries = tuple(member.summary for member in open_set.members)
+        return self._is_opening_dropped(open_set) and not any(
+            verdict.is_accepted and isinstance(entry, SetRestored) and entry.deposits == summaries
+            for _, entry, verdict in self._election.ledger.entries
         )
 
     def _check_reservations(self, index: int, voters: Iterable[int]) -> None:

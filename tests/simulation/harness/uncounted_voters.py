@@ -1,10 +1,9 @@
 """Which voters are promised to be counted, and which known limit explains a loss."""
 
 from ruvera.election.amendments import VotingResumed
-from ruvera.election.deposit_entries import DepositVoided, SetOpened
+from ruvera.election.deposit_entries import DepositVoided, SetOpened, SetRestored
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.harness.election import SimulatedDevice, SimulatedElection
-from tests.simulation.harness.observers import list_entries
 
 # A member who stays this long under healthy servers is promised to be counted.
 PROMISED_STAY_S = 3
@@ -26,8 +25,11 @@ def classify_voters(election: SimulatedElection) -> dict[int, str]:
     state, devices = election.get_state(), [*election.reserve_devices, *election.devices]
     voters = {item.row.voter_index for item in devices if _has_stayed(election, item)}
     voters -= election.marked_voters.intersection(state.amendments.postal_voters)
-    reserve_cause = _explain_short_reserve(election, len(voters))
+    has_too_few_voters = len(voters) < PROMISED_MIN_SET_SIZE
     voters -= {item.row.voter_index for item in devices if item.row.behavior != "honest"}
+    reserve_cause = (
+        "too_few_voters" if has_too_few_voters else _explain_short_reserve(election, voters)
+    )
 
     def classify_voter(voter: int) -> str:
         if state.get_receipt_index(voter) is not None:
@@ -56,15 +58,45 @@ def _has_stayed(election: SimulatedElection, device: SimulatedDevice) -> bool:
     )
 
 
-def _explain_short_reserve(election: SimulatedElection, voter_count: int) -> str | None:
-    """Return the known limit that left too few exclusive deposits for a last set, if any."""
-    if any(entry.statements for entry in list_entries(election, SetOpened)):
-        return "reserve_spent"
-    if len(list_entries(election, DepositVoided)) > PROMISED_RESERVE_MARGIN:
-        return "reserve_voided"
+def _explain_short_reserve(election: SimulatedElection, voters: set[int]) -> str | None:
+    """Return the limit that ended the last reserve, unless ten of `voters` first cast after that.
+
+    If they did, but under ten of them avoided the malicious gateways, that is the open bug K294.
+    """
+    if not (losses := _list_reserve_losses(election)):
+        return None
+    loss_s, cause = max(losses)
+    rows = [item.row for item in (*election.reserve_devices, *election.devices)]
+    later_voters = voters - {row.voter_index for row in rows if row.arrival_s <= loss_s}
+    if len(later_voters) < PROMISED_MIN_SET_SIZE:
+        return cause
+    later_voters -= {
+        socket.hello.join.header.voter_index
+        for socket in election.sockets
+        if socket.hello and socket.host.index in election.malicious_servers
+    }
+    return "stale_reserve_proof" if len(later_voters) < PROMISED_MIN_SET_SIZE else None
+
+
+def _list_reserve_losses(election: SimulatedElection) -> list[tuple[float, str]]:
+    """Return the time and the name of each event that has ended a reserve."""
+    entries = [item[:2] for item in election.ledger.entries if item[2].is_accepted]
+    losses = [
+        (time_s, "reserve_spent")
+        for time_s, entry in entries
+        if isinstance(entry, SetOpened) and entry.statements
+    ]
+    void_times_s = [time_s for time_s, entry in entries if isinstance(entry, DepositVoided)]
+    if len(void_times_s) > PROMISED_RESERVE_MARGIN:
+        losses.append((void_times_s[-1], "reserve_voided"))
     if _is_reserve_dropped(election):
-        return "reserve_dropped"
-    return "too_few_voters" if voter_count < PROMISED_MIN_SET_SIZE else None
+        losses.append((election.ledger.recoveries[-1].end_s, "reserve_dropped"))
+    if election.deposits.has_dropped_last_set():
+        # Until the restoration, the ledger takes the set's deposits for its reserve.
+        times_s = [time_s for time_s, entry in entries if isinstance(entry, SetRestored)]
+        times_s += [recovery.end_s for recovery in election.ledger.recoveries]
+        losses.append((max(times_s, default=0), "reserve_in_dropped_set"))
+    return losses
 
 
 def _is_reserve_dropped(election: SimulatedElection) -> bool:
