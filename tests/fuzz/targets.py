@@ -37,6 +37,7 @@ from ruvera.runtime import PutLogValue, ReplaceRecords
 from ruvera.serialization import Decoder, encode
 from ruvera.server.log_file import PAGE_BYTES, CorruptLogError
 from ruvera.server.peer_connection import LENGTH_PREFIX, PeerConnection
+from tests.fuzz.deposit_targets import DEPOSIT_TARGETS
 from tests.fuzz.mutation import mutate_bytes, mutate_input
 from tests.simulation.harness.disk import Disk, MemoryFile
 from tests.simulation.harness.election import SimulatedElection
@@ -306,4 +307,5 @@ TARGETS = {
     "voter-inputs": fuzz_voter_inputs,
     "records": fuzz_records,
     "log-files": fuzz_log_files,
+    **DEPOSIT_TARGETS,
 }
