@@ -18,7 +18,10 @@ One malicious trustee can no longer spend a checked reserve with a set that nobo
 | Refuse every restoration with `t` such checks | The trustee who remembers the set refuses the next one, and counts as faulty. Without other voters, that gains nothing. |
 | Refuse until `s - t + 1` trustees have checked the members as fallbacks | It needs no earlier checks. But after the grace, those trustees check them as unusable, which deletes the deposits of a released set. |
 
-The rule has two costs. After a waiver, the refused set's other deposits may have been dropped, and then stay dropped: their members can vote again, unlike those with a pending fallback.
+The rule has three costs. A review found the worst (K468): the trustee who remembers the refused set also refuses the new one. If `s - t` others are then lost for good, 0 of those 15 are counted, where the restoration counted 12.
+It cannot confirm both, since any two certificates must share an honest trustee who confirms only one. The rule stays, because the old loss needed only that trustee's return, and the new one also another's permanent loss.
+
+After a waiver, the refused set's other deposits may have been dropped, and then stay dropped: their members can vote again, unlike those with a pending fallback.
 And if the `t` trustees stop before they have checked, the ledger cannot tell this case from the next.
 
 The model has the rule, with `k - 1` trustees who deny a released set. Without the rule it fails at seed 130, and with `t - 1` checks it refuses a released set at seed 180.

@@ -225,10 +225,11 @@ def add_later_depositors(election, count):
         election.wait_for_devices(election.add_leaving_devices(1, rtt_ms=70.0, choice=NO))
 
 
-def test_set_that_only_an_absent_trustee_confirmed_leaves_the_reserve(election):
+def deposit_beside_an_unreleased_set(election):
+    """Drop a set of 12 that only the last trustee confirmed, and add 3 fallbacks without it."""
     add_depositors(election, 12)
     election.world.run_for(3)
-    *present_trustees, absent_trustee = election.trustees
+    present_trustees = election.trustees[:-1]
     for trustee in present_trustees:
         trustee.crash()
     snapshots = create_snapshots(election)
@@ -240,8 +241,25 @@ def test_set_that_only_an_absent_trustee_confirmed_leaves_the_reserve(election):
     election.world.run_for(5)
     add_later_depositors(election, 3)
     assert election.get_state().deposits.pending.fallback_count == 3
-    assert wait_for_counts(election, [absent_trustee]) == (12, 3)
+
+
+def test_set_that_only_an_absent_trustee_confirmed_leaves_the_reserve(election):
+    deposit_beside_an_unreleased_set(election)
+    assert wait_for_counts(election, election.trustees[-1:]) == (12, 3)
     assert not list_entries(election, SetRestored)
+
+
+def test_limit_trustee_whose_restoration_was_refused_cannot_replace_a_stopped_one(election):
+    deposit_beside_an_unreleased_set(election)
+    election.trustees[-1].start()
+    election.world.run_for(10)
+    election.trustees[0].crash()
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().deposits.open_sets, 90, "set")
+    election.world.run_for(60)
+    assert not election.get_state().ballot_count
+    assert election.trustees[-1].trustee.get_status().refused_set_count == 1
+    assert wait_for_counts(election, election.trustees[:1]) == (12, 3)
 
 
 def drop_released_set(election):
