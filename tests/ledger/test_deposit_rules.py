@@ -12,6 +12,7 @@ from ruvera.election.deposit_entries import SetOpened
 from ruvera.election.entries import Rejection
 from ruvera.election.limits import compute_max_subtotal_bytes
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, verify_receipt
+from ruvera.ledger.awaited_trustees import list_awaited_trustees
 from ruvera.server.deposit_status import build_deposit_status
 from tests.support.deposit_ledgers import open_deposit_ledger
 from tests.support.ledgers import add_signature, add_statements, sign_as_servers
@@ -108,7 +109,7 @@ def test_nine_exclusive_deposits_fill_no_set_however_many_fallbacks_wait(ledger)
     ledger.abort_cluster(ledger.open_cluster(range(9, 30)))
     deposit_and_check(ledger, range(30))
     deposit_and_check(ledger, range(30, 60), is_exclusive=False)
-    status = build_deposit_status(ledger.state)
+    status = build_deposit_status(ledger.state, [])
     assert (status.waiting_count, status.missing_ballot_count) == (60, 1)
     ledger.end_grace()
     assert ledger.open_set() is None
@@ -118,14 +119,14 @@ def test_nine_exclusive_deposits_fill_no_set_however_many_fallbacks_wait(ledger)
 
 def test_each_trustee_confirms_once_and_releases_once_after_a_threshold(ledger):
     ledger.record_deposits(range(22))
-    assert len(build_deposit_status(ledger.state).awaited_trustees) == 4
+    assert len(list_awaited_trustees(ledger.state)) == 4
     ledger.check_deposits()
-    assert build_deposit_status(ledger.state).awaited_trustees == []
+    assert list_awaited_trustees(ledger.state) == []
     set_id = ledger.open_set().set_id
     release = ledger.create_release(set_id, 0)
     for trustee in ledger.trustees:
         awaited_names = [f"trustee-{index}" for index in range(trustee, 4)]
-        assert build_deposit_status(ledger.state).awaited_trustees == awaited_names
+        assert list_awaited_trustees(ledger.state) == awaited_names
         assert get_rejection(ledger, release) == Rejection.NO_QUORUM
         entry = ledger.create_confirmation(set_id, trustee)
         assert get_rejection(ledger, replace(entry, trustee=3)) == Rejection.VERIFICATION_FAILED
@@ -142,9 +143,9 @@ def test_a_trustee_who_cannot_use_a_deposit_does_not_count_toward_the_threshold(
     ledger.check_deposits()
     ledger.end_grace()
     assert ledger.open_set() is None
-    assert build_deposit_status(ledger.state).awaited_trustees == ["trustee-0", "trustee-3"]
+    assert list_awaited_trustees(ledger.state) == ["trustee-0", "trustee-3"]
     ledger.append_entry(ledger.create_honest_checks(3))
-    assert build_deposit_status(ledger.state).awaited_trustees == []
+    assert list_awaited_trustees(ledger.state) == []
 
 
 def test_set_subtotal_needs_the_prefix_of_its_opening(ledger):

@@ -89,7 +89,8 @@ async def deployment(tmp_path, monkeypatch):
         await deployment.close()
 
 
-async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
+async def test_depositor_is_flagged_and_cannot_be_amended(deployment, monkeypatch):
+    monkeypatch.setattr("ruvera.ledger.overdue_trustees.OVERDUE_AFTER_S", 0.5)
     async with ApiClient(deployment.manifest) as api:
         assert await fetch_voted_flags(api, 13) == b"\0\0" + b"\2" * 10 + b"\0"
         assert await fetch_voted_flags(api, 3, 2) == b"\2"
@@ -99,6 +100,7 @@ async def test_depositor_is_flagged_and_cannot_be_amended(deployment):
     )
     with pytest.raises(AmendmentRejectedError, match="has deposited a ballot"):
         await submission.wait_for_commit(TIMEOUT_S, print)
+    await wait_until(deployment.nodes[-1].deposits.monitor.list_awaited_trustees)
     output = (await deployment.run_command("status")).output
     assert "Deposits: 0 counted; 10 waiting; awaited trustees: trustee-0, trustee-1," in output
 

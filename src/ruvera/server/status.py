@@ -108,7 +108,9 @@ class StatusBuilder:
             is_officer_waived=state.is_officer_waived,
             recovery_count=len(state.recoveries),
             rollback_count=len(state.rollbacks),
-            deposits=build_deposit_status(state),
+            deposits=build_deposit_status(
+                state, self._node.deposits.monitor.list_awaited_trustees()
+            ),
             awaited_key_trustees=list_awaited_key_trustees(state),
             paper=state.report_paper(),
             cancellation=CancellationStatus(request.reason, approval_count) if request else None,

@@ -14,6 +14,7 @@ from ruvera.election.entries import Entry, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
 from ruvera.election.trustee_identity import TrusteeIdentity
+from ruvera.ledger.overdue_trustees import OverdueTrustees
 from ruvera.ledger.state import ElectionState
 from ruvera.runtime import Storage
 from ruvera.trustee.confirmed_sets import ConfirmedSets
@@ -26,7 +27,6 @@ from ruvera.trustee.keys import find_trustee_index
 from ruvera.trustee.ledger_copy import LedgerCopy, Prevalidator, skip_prevalidation
 from ruvera.trustee.mirror import Mirror
 from ruvera.trustee.network import TrusteeNetwork
-from ruvera.trustee.overdue_trustees import OverdueTrustees
 from ruvera.trustee.status import TrusteeStatus
 from ruvera.trustee.submitter import INITIAL_RETRY_DELAY_S, Submitter
 
@@ -79,7 +79,7 @@ class Trustee:
             self._branch_task.cancel()
         copy = DepositCopy(self._context, ledger.state, self._step_needed.set)
         self._decisions = Decisions(self._context, ledger, copy, self._sets)
-        self._overdue_trustees = OverdueTrustees(ledger.state)
+        self._overdue_trustees = OverdueTrustees()
         self._branch_task = self._tasks.create_task(
             self._serve_branch(ledger.state, copy, self._decisions)
         )
@@ -98,7 +98,7 @@ class Trustee:
             open_set_count=len(open_sets),
             confirmed_set_count=len(self._sets.durable_ids),
             refused_set_count=sum(map(self._decisions.is_set_refused, open_sets)),
-            awaited_trustees=tuple(self._overdue_trustees.list_names()),
+            awaited_trustees=tuple(self._overdue_trustees.list_names(state)),
             has_grace_ended=state.grace_ended_index is not None,
             is_complete=state.is_finished if self._key_holder else state.closed_index is not None,
             mirror=self.mirror.get_status(),
@@ -122,7 +122,7 @@ class Trustee:
             ]
             while not state.is_finished:
                 self._step_needed.clear()
-                self._overdue_trustees.observe_state(asyncio.get_running_loop().time())
+                self._overdue_trustees.observe_state(state, asyncio.get_running_loop().time())
                 # While it catches up, most of the state's deposits and sets have long ended.
                 if self.mirror.is_current:
                     members = (item.members for item in state.deposits.open_sets.values())

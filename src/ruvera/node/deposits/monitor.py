@@ -6,6 +6,7 @@ from ruvera.api.responses import Condition
 from ruvera.election.deposit_entries import DepositsChecked, SetConfirmed, SetReleased
 from ruvera.election.entries import Entry, Verdict
 from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.ledger.overdue_trustees import OverdueTrustees
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
@@ -27,6 +28,7 @@ class DepositMonitor:
         self._context = context
         self._clock = clock
         self._copier = copier
+        self._overdue_trustees = OverdueTrustees()
         self._progress_times_s = [context.runtime.get_monotonic_s()] * len(
             context.manifest.trustees
         )
@@ -35,6 +37,10 @@ class DepositMonitor:
     def start(self) -> None:
         """Start the timer."""
         call_periodically(self._context.runtime, SAMPLE_INTERVAL_S, self._sample_trustees)
+
+    def list_awaited_trustees(self) -> list[str]:
+        """Return the names of those who owe a needed step for a deposit or set that is not new."""
+        return self._overdue_trustees.list_names(self._context.state)
 
     def list_late_trustees(self) -> list[str]:
         """Return the names of the late trustees."""
@@ -82,9 +88,11 @@ class DepositMonitor:
         return max(0, MIN_SET_SIZE - state.deposits.pending.exclusive_count)
 
     def _sample_trustees(self) -> None:
+        now_s = self._context.runtime.get_monotonic_s()
+        self._overdue_trustees.observe_state(self._context.state, now_s)
         for trustee in range(len(self._progress_times_s)):
             if not self._context.replica.is_live or not self._has_work(trustee):
-                self._progress_times_s[trustee] = self._context.runtime.get_monotonic_s()
+                self._progress_times_s[trustee] = now_s
 
     def _has_work(self, trustee: int) -> bool:
         state = self._context.state

@@ -11,7 +11,7 @@ OVERDUE_AFTER_S = 10.0
 
 
 class _Observation(NamedTuple):
-    """The number after the last pending deposit, and the open sets, at the loop's `time_s`."""
+    """The number after the last pending deposit, and the open sets, at the monotonic `time_s`."""
 
     time_s: float
     end_number: int
@@ -19,21 +19,20 @@ class _Observation(NamedTuple):
 
 
 class OverdueTrustees:
-    """Observes one branch of the ledger."""
+    """Shared by the status of a server and that of a trustee."""
 
-    def __init__(self, state: ElectionState) -> None:
-        self._state = state
+    def __init__(self) -> None:
         self._recent = deque[_Observation]()
         self._overdue = _Observation(0.0, 0, frozenset())
 
-    def observe_state(self, now_s: float) -> None:
+    def observe_state(self, state: ElectionState, now_s: float) -> None:
         """Record what is waiting at `now_s`. Call it about every second."""
-        deposits = self._state.deposits
+        deposits = state.deposits
         end_number = deposits.pending.get_end_number()
         self._recent.append(_Observation(now_s, end_number, frozenset(deposits.open_sets)))
         while self._recent[0].time_s <= now_s - OVERDUE_AFTER_S:
             self._overdue = self._recent.popleft()
 
-    def list_names(self) -> list[str]:
+    def list_names(self, state: ElectionState) -> list[str]:
         """Return those who owe a step for a deposit or a set that is OVERDUE_AFTER_S old."""
-        return list_awaited_trustees(self._state, self._overdue.end_number, self._overdue.set_ids)
+        return list_awaited_trustees(state, self._overdue.end_number, self._overdue.set_ids)
