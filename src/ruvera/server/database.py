@@ -5,8 +5,8 @@ import logging
 import os
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from collections.abc import Iterable
+from contextlib import ExitStack, closing
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
@@ -53,11 +53,12 @@ class Database:
 
     def __init__(self, data_directory: Path, manifest_digest: bytes) -> None:
         self._directory = data_directory
+        self._errors = _ErrorTranslator(data_directory)
         self._wal_path = data_directory / f"{DATABASE_FILE_NAME}-wal"
         self._change_count, self._wal_page_limit = 0, WAL_PAGE_LIMIT
         self._has_erased_values_in_wal = False
         create_directory(data_directory, mode=0o700)
-        with ExitStack() as resources, self._translate_errors():
+        with ExitStack() as resources, self._errors:
             self._acquire_lock(resources)
             self._writer = self._connect(resources)
             self._check_format(manifest_digest)
@@ -81,7 +82,7 @@ class Database:
 
     def read_records(self, first_index: int, limit: int) -> list[bytes]:
         """Return up to `limit` records of the log from `first_index` on."""
-        with self._translate_errors():
+        with self._errors:
             return self._log.read_records(first_index, limit)
 
     def get_log_value(self, key: bytes) -> bytes | None:
@@ -98,20 +99,13 @@ class Database:
 
     def stage(self, operations: Iterable[Operation]) -> None:
         """Begin a transaction and apply `operations` in memory."""
-        with self._translate_errors():
+        with self._errors:
             if rows := self._log.stage(operations):
-                self._writer.execute("BEGIN IMMEDIATE")
-            for (kind, table), items in groupby(rows, _get_statement_key):
-                self._has_erased_values_in_wal |= kind is EraseRange
-                if kind is Put:
-                    statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
-                else:
-                    statement = f"DELETE FROM {table.value} WHERE key BETWEEN ? AND ?"
-                self._writer.executemany(statement, map(_list_parameters, items))
+                self._stage_rows(rows)
 
     def commit(self) -> None:
         """Write and fsync the staged transaction. Any one thread may call this."""
-        with self._translate_errors():
+        with self._errors:
             started_s = monotonic()
             self._writer.commit()
             has_changed_rows = self._writer.total_changes != self._change_count
@@ -127,6 +121,16 @@ class Database:
                 # Any other checkpoint leaves old frames in the file. A reader can block this one.
                 [(is_busy, _, _)] = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)")
                 self._has_erased_values_in_wal = bool(is_busy)
+
+    def _stage_rows(self, rows: list[Put | DeleteRange]) -> None:
+        self._writer.execute("BEGIN IMMEDIATE")
+        for (kind, table), items in groupby(rows, _get_statement_key):
+            self._has_erased_values_in_wal |= kind is EraseRange
+            if kind is Put:
+                statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
+            else:
+                statement = f"DELETE FROM {table.value} WHERE key BETWEEN ? AND ?"
+            self._writer.executemany(statement, map(_list_parameters, items))
 
     def _open_log(self, resources: ExitStack) -> None:
         file = resources.enter_context(closing(DiskFile(self._directory / LOG_FILE_NAME)))
@@ -194,7 +198,7 @@ class Database:
     def _select_rows(
         self, table: Table, condition: str, parameters: tuple[bytes | int, ...]
     ) -> list[tuple[bytes, bytes]]:
-        with self._translate_errors():
+        with self._errors:
             rows = self._reader.execute(
                 f"SELECT key, value, checksum FROM {table.value} WHERE {condition}", parameters
             ).fetchall()
@@ -208,29 +212,41 @@ class Database:
             elif table is Table.EVIDENCE:
                 logger.warning("a copy of evidence fails its checksum and counts as missing")
             else:
-                raise self._build_corruption_error(f"checksum mismatch in table {table.value}")
+                raise self._errors.build_corruption_error(
+                    f"checksum mismatch in table {table.value}"
+                )
         return valid_rows
 
-    @contextmanager
-    def _translate_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except sqlite3.ProgrammingError:
-            raise
-        except UnicodeDecodeError as error:  # SQLite's message quotes the damaged schema.
-            raise self._build_corruption_error("its schema is not valid UTF-8") from error
-        except CorruptLogError as error:
-            raise self._build_corruption_error(str(error)) from error
-        except (sqlite3.DatabaseError, OSError) as error:
-            error_name = getattr(error, "sqlite_errorname", "")
-            if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")):
-                raise self._build_corruption_error(str(error)) from error
+
+class _ErrorTranslator:
+    """A reusable context that raises StorageError for the failures of `directory`.
+
+    Each round enters it twice, and a generator's context would take eight more calls.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        if error is None or isinstance(error, sqlite3.ProgrammingError):
+            return
+        if isinstance(error, UnicodeDecodeError):  # SQLite's message quotes the damaged schema.
+            raise self.build_corruption_error("its schema is not valid UTF-8") from error
+        error_name = getattr(error, "sqlite_errorname", "")
+        is_corrupt = error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
+        if is_corrupt or isinstance(error, CorruptLogError):
+            raise self.build_corruption_error(str(error)) from error
+        if isinstance(error, sqlite3.DatabaseError | OSError):
             raise StorageError(
                 f"cannot use data directory {self._directory}: {error}; "
                 "check the disk's free space, health and permissions, then restart the server"
             ) from error
 
-    def _build_corruption_error(self, cause: str) -> StorageError:
+    def build_corruption_error(self, cause: str) -> StorageError:
+        """Return the error that tells the operator how to replace the data directory."""
         return StorageError(
             f"data directory {self._directory} is corrupt ({cause}); move it away and restart "
             "the server without `ruvera init`, so that it catches up from the other servers"

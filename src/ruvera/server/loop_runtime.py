@@ -92,10 +92,10 @@ class LoopRuntime:
                 self._loop.call_soon(self.dispatch_frame, receiver_index, payload)
             elif type(message) is Superseded:
                 self._transport.send_on_all_connections(receiver_index, payload)
+            elif is_urgent:
+                self._transport.send_now(receiver_index, payload)
             else:
                 self._transport.send(receiver_index, payload)
-                if is_urgent:
-                    self._transport.flush_link(receiver_index)
 
     def dispatch_frame(self, sender_index: int, payload: bytes | memoryview | Record) -> None:
         """Pass `payload`, decoded if necessary, to the handler of its message type."""

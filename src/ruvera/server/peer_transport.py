@@ -68,6 +68,7 @@ class PeerTransport:
             index: _Link() for index in range(manifest.server_count) if index != server_index
         }
         self._links_to_flush: list[_Link] = []
+        self._flushing_link: _Link | None = None
         self._dial_tasks: list[asyncio.Task[None]] = []
         self._initial_frame: bytes | None = None
         self._is_closed = False
@@ -121,14 +122,17 @@ class PeerTransport:
         if buffered_bytes > MAX_SEND_BUFFER_BYTES:
             self.dropped_frame_count += 1
             return
-        if not link.pending_frames:
+        if not link.pending_frames and link is not self._flushing_link:
             self._schedule_flush(link)
         link.pending_frames += LENGTH_PREFIX.pack(len(payload))
         link.pending_frames += payload
 
-    def flush_link(self, receiver_index: int) -> None:
-        """Write the queued frames for `receiver_index` now."""
-        if (link := self._links.get(receiver_index)) is not None:
+    def send_now(self, receiver_index: int, payload: bytes) -> None:
+        """Write `payload` after the queued frames, without a further event loop iteration."""
+        self._flushing_link = link = self._links.get(receiver_index)
+        self.send(receiver_index, payload)
+        self._flushing_link = None
+        if link is not None:
             _write_frames(link)
 
     def send_on_all_connections(self, receiver_index: int, payload: bytes) -> None:

@@ -21,6 +21,7 @@ from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
 
 MAX_PENDING_BYTES = 256 * 2**20
+_LOG_OPERATION_TYPES = frozenset({PutLogValue, ReplaceRecords})
 
 
 class GroupCommitStorage:
@@ -68,18 +69,18 @@ class GroupCommitStorage:
         self._operations.extend(operations)
         if on_durable is not None:
             self._callbacks.append(on_durable)
+        if not self._is_committing:
+            self._is_committing = True
+            # A round waits for its sync. Rows wait for the others of this loop iteration.
+            if not _LOG_OPERATION_TYPES.isdisjoint(map(type, operations)):
+                call_or_abort(self._begin_commit)
+                return
+            self._loop.call_soon(call_or_abort, self._begin_commit)
         self._pending_bytes += sum(map(_count_bytes, operations))
         if self._pending_bytes > MAX_PENDING_BYTES:
             abort_process(
                 StorageError(f"the disk has stalled with over {MAX_PENDING_BYTES} bytes unwritten")
             )
-        if not self._is_committing:
-            self._is_committing = True
-            # A round waits for its sync. Rows wait for the others of this loop iteration.
-            if any(isinstance(item, PutLogValue | ReplaceRecords) for item in operations):
-                call_or_abort(self._begin_commit)
-            else:
-                self._loop.call_soon(call_or_abort, self._begin_commit)
 
     def read_snapshot(self) -> bytes:
         """Return the unverified snapshot, or no bytes."""
