@@ -116,9 +116,12 @@ class LivenessMonitor:
 
     def _handle_tick(self) -> None:
         self.detect_backlog()
-        self._update_slow_servers()
-        self._update_exempt_servers()
         now_s, live_servers = self._runtime.get_monotonic_s(), self._replica.live_servers
+        if self._lag_times_s or self._replica.lagging_servers:
+            self._update_slow_servers()
+            self._update_exempt_servers()
+        elif self._return_times_s or live_servers != self._listed_servers:
+            self._update_exempt_servers()
         if now_s < self._next_ping_s:
             return
         # The timeout is a count of pings, so it grows with the lag too.

@@ -130,6 +130,8 @@ class OfferTable:
     def select_target(self) -> None:
         """Update `target`, and store the proved entries that this server lacks."""
         context, targets = self._context, self._list_missing_targets()
+        if not targets and self.target is None and context.missing_commit is None:
+            return
         lost = [targets.pop(key) for key in list(targets) if key[1] is _Part.LOST_COMMIT]
         self.target = _select_best(t for key, t in targets.items() if not self._has_expired(key))
         lost_target = _select_best(lost)

@@ -24,6 +24,9 @@ class AbortConsent:
 
     def _list_drafts(self) -> Iterator[StatementDraft]:
         context, state, now_s = self._context, self._context.state, self._clock.get_time_s()
+        if not state.open_clusters:
+            self._start_times_s = {}
+            return
         # The clusters that one call sees first share their times, since a surge has hundreds.
         new_times_s: dict[int | None, float] = {}
         get_times_s = self._start_times_s.get

@@ -35,6 +35,8 @@ class LiveIntervals:
         self.indexes_by_certainty = {
             is_certain: deque[int](maxlen=MAX_PENDING_TICK_COUNT) for is_certain in (True, False)
         }
+        # The number of additions to `indexes_by_certainty`.
+        self.added_count = 0
         # The interval of the lower bound when this server was last live.
         self.last_index: int | None = None
         # The periods since the bounds last met. Narrower bounds make more of them certain.
@@ -44,7 +46,10 @@ class LiveIntervals:
     def record_live_time(self, is_continuous: bool) -> None:
         """Record that this server is live and, if `is_continuous`, was so since the last call."""
         ticks, now_s = self._context.state.voting_ticks, self._context.runtime.get_monotonic_s()
-        min_time_s, max_time_s = self._time.get_passed_time_s(), self._time.get_max_time_s()
+        min_time_s = self._time.get_passed_time_s()
+        if self._is_recorded(min_time_s):
+            return
+        max_time_s = self._time.get_max_time_s()
         # The machines may have been suspended, which the monotonic clocks do not show.
         if self._last_step_s != self._time.get_last_step_s():
             self._last_step_s = self._time.get_last_step_s()
@@ -71,6 +76,17 @@ class LiveIntervals:
         if max_time_s == inf or index <= ticks.get_interval_index(max_time_s):
             self._add_index(index, is_certain=False)
 
+    def _is_recorded(self, min_time_s: float) -> bool:
+        """Return whether the clocks agree on `last_index`, which is certain already."""
+        time, ticks = self._time, self._context.state.voting_ticks
+        return (
+            not (time.uncertainty_s or self._periods)
+            and self._last_step_s == time.get_last_step_s()
+            and min_time_s > -inf
+            and ticks.get_interval_index(min_time_s) == self.last_index
+            and self.last_index in self.indexes_by_certainty[True]
+        )
+
     def _record_indexes(self, min_offset_s: float, max_offset_s: float) -> None:
         get_index = self._context.state.voting_ticks.get_interval_index
         indexes_by_certainty = {True: set[int](), False: set[int]()}
@@ -90,3 +106,4 @@ class LiveIntervals:
     def _add_index(self, index: int, is_certain: bool) -> None:
         if index not in self.indexes_by_certainty[is_certain]:
             self.indexes_by_certainty[is_certain].append(index)
+            self.added_count += 1

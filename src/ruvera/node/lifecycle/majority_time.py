@@ -1,8 +1,9 @@
 """The Unix time of a majority of the servers, so that a minority's wrong clocks have no effect."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import defaultdict, deque
 from collections.abc import Set
+from itertools import takewhile
 from math import inf
 from typing import Annotated, NamedTuple
 
@@ -86,6 +87,8 @@ class MajorityTime:
         self._readings: defaultdict[int, deque[_Reading]] = defaultdict(
             lambda: deque(maxlen=LASTING_READING_COUNT)
         )
+        # The servers with fewer than LASTING_READING_COUNT readings.
+        self._new_servers = set(range(context.manifest.server_count))
         # Each clock minus this server's monotonic time: the latest upper bound, and the lowest
         # lower bound in `_readings`.
         self._max_offsets_s: dict[int, float] = {}
@@ -95,7 +98,7 @@ class MajorityTime:
         self.uncertainty_s = inf
         # The clocks that the ledger proves slow. Fewer of the others can then be wrong.
         self.slow_clock_count = 0
-        self._last_medians: dict[int, _Median] = {}
+        self._last_medians: dict[int, _Median] = {}  # The oldest is first.
         self._silent_offsets_s: dict[int, float] = {}
         self._confirming_servers: set[int] = set()
         # It outlasts a restart of the peers that confirmed it.
@@ -148,11 +151,10 @@ class MajorityTime:
 
     def is_confirmed(self) -> bool:
         """Return whether a majority of all clocks has been read, and agrees with the median."""
-        errors_s = [abs(item - self._median_offset_s) for item in self._list_current_offsets_s()]
-        return (
-            sum(item <= MAX_ROUND_TRIP_S for item in errors_s)
-            >= self._context.manifest.clock_majority
-        )
+        offsets_s, median_s = sorted(self._list_current_offsets_s()), self._median_offset_s
+        start = bisect_left(offsets_s, -MAX_ROUND_TRIP_S, key=lambda item: item - median_s)
+        stop = bisect_right(offsets_s, MAX_ROUND_TRIP_S, key=lambda item: item - median_s)
+        return stop - start >= self._context.manifest.clock_majority
 
     def is_majority_before(self, time_s: float) -> bool:
         """Return whether a majority of all clocks is known to be before `time_s`."""
@@ -173,12 +175,13 @@ class MajorityTime:
         return server_count >= clock_count
 
     def _list_current_offsets_s(self) -> list[float]:
-        stale_servers = self._stale_readings.find_stale_servers()
+        if not (stale_servers := self._stale_readings.find_stale_servers()):
+            return list(self._max_offsets_s.values())
         return [item for i, item in self._max_offsets_s.items() if i not in stale_servers]
 
     def _find_stale_live_servers(self) -> set[int]:
         stale_servers = self._stale_readings.find_stale_servers()
-        return stale_servers.intersection(self._context.replica.live_servers)
+        return stale_servers and stale_servers.intersection(self._context.replica.live_servers)
 
     def _poll_peers(self) -> None:
         self._detect_own_step()
@@ -186,10 +189,11 @@ class MajorityTime:
         self._read_own_clock()
         context, server_count = self._context, self._context.manifest.server_count
         # A failed probe routes the requests through the leader.
-        for server in set(context.replica.live_servers).difference(self._max_offsets_s):
-            context.liveness.probe_server(server)
+        if len(self._max_offsets_s) < server_count:
+            for server in set(context.replica.live_servers).difference(self._max_offsets_s):
+                context.liveness.probe_server(server)
         servers = context.replica.live_servers or range(server_count)
-        receivers = {item for item in servers if len(self._readings[item]) < LASTING_READING_COUNT}
+        receivers = self._new_servers.intersection(servers) if self._new_servers else set()
         self._poll_index += 1
         receivers.add(self._poll_index % server_count)
         now_s, turn_poll_count = (
@@ -210,9 +214,9 @@ class MajorityTime:
         """Keep a silent server's clock error from adding up with later errors of other servers."""
         turn_s = self._context.manifest.server_count * POLL_INTERVAL_S
         oldest_s = self._runtime.get_monotonic_s() - turn_s - MAX_ROUND_TRIP_S
-        medians = {
-            i: item for i, item in self._last_medians.items() if item.computed_at_s < oldest_s
-        }
+        items = self._last_medians.items()
+        if not (medians := dict(takewhile(lambda x: x[1].computed_at_s < oldest_s, items))):
+            return
         agreed_s = _find_agreed_offset_s(
             [item for server, item in self._max_offsets_s.items() if server not in medians],
             self._context.manifest.clock_majority,
@@ -291,6 +295,7 @@ class MajorityTime:
             self._update_median(sender, reading.max_offset_s)
         else:
             self._record_reading(sender, reading)
+        self._last_medians.pop(sender, None)
         self._last_medians[sender] = _Median(
             now_s, self._median_offset_s, self.is_confirmed(), reading.max_offset_s
         )
@@ -299,6 +304,8 @@ class MajorityTime:
     def _record_reading(self, server: int, reading: _Reading) -> None:
         readings = self._readings[server]
         readings.append(reading)
+        if len(readings) == LASTING_READING_COUNT:
+            self._new_servers.discard(server)
         self._min_offsets_s[server] = min(item.min_offset_s for item in readings)
         self._update_median(server, reading.max_offset_s)
 

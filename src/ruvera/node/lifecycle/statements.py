@@ -86,7 +86,10 @@ class StatementExchange:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._sources: list[Callable[[], Iterable[StatementDraft]]] = []
+        self._drafts: list[StatementDraft] = []
         self._collections: dict[bytes, _Collection] = {}
+        # This server's statements on `_drafts`.
+        self._batch = StatementBatch(())
         self._last_sent: tuple[int, StatementBatch] | None = None
         self._resend_at_s = 0.0
         context.runtime.subscribe(StatementBatch, self._handle_batch)
@@ -107,17 +110,19 @@ class StatementExchange:
         if not replica.is_ready or replica.leader_index is None:
             return
         now_s = runtime.get_monotonic_s()
-        self._update_collections(now_s)
-        batch = self._build_batch()
-        is_due = (replica.term, batch) != self._last_sent or now_s >= self._resend_at_s
-        if batch.statements and is_due:
+        drafts = [draft for source in self._sources for draft in source()]
+        if drafts != self._drafts:
+            self._update_collections(drafts, now_s)
+        batch = self._batch
+        if batch.statements and (
+            (replica.term, batch) != self._last_sent or now_s >= self._resend_at_s
+        ):
             self._last_sent, self._resend_at_s = (replica.term, batch), now_s + RESEND_INTERVAL_S
             runtime.send(replica.leader_index, batch)
         self._retry_collections(now_s)
 
-    def _update_collections(self, now_s: float) -> None:
-        context = self._context
-        drafts = [draft for source in self._sources for draft in source()]
+    def _update_collections(self, drafts: list[StatementDraft], now_s: float) -> None:
+        context, self._drafts = self._context, drafts
         previous_collections, self._collections = self._collections, {}
         digests = {item.entry: digest for digest, item in previous_collections.items()}
         for entry, is_endorsed, request_delay_s, pause_ms in drafts[:MAX_DRAFT_COUNT]:
@@ -137,6 +142,8 @@ class StatementExchange:
             elif collection.request_at_s == inf:
                 turn_s = context.runtime.server_index * TICK_INTERVAL_S
                 collection.request_at_s = now_s + request_delay_s + turn_s
+        statements = (item.own_statement for item in self._collections.values())
+        self._batch = StatementBatch(tuple(filter(None, statements)))
 
     def _retry_collections(self, now_s: float) -> None:
         is_request_due = False
@@ -152,14 +159,10 @@ class StatementExchange:
             servers = range(self._context.manifest.server_count)
             self._context.runtime.broadcast(servers, StatementRequest())
             # Behind a one-way cut, a peer's own request would never arrive here.
-            self._context.runtime.broadcast(servers, self._build_batch())
-
-    def _build_batch(self) -> StatementBatch:
-        statements = (item.own_statement for item in self._collections.values())
-        return StatementBatch(tuple(filter(None, statements)))
+            self._context.runtime.broadcast(servers, self._batch)
 
     def _handle_request(self, sender: int, _request: StatementRequest) -> None:
-        self._context.runtime.send(sender, self._build_batch())
+        self._context.runtime.send(sender, self._batch)
 
     def _handle_batch(self, sender: int, batch: StatementBatch) -> None:
         is_leader = self._context.replica.is_leader

@@ -45,6 +45,9 @@ class Ticker:
         self._used_grace_s = 0.0
         # `_used_grace_s` at the end of this server's last downtime after the closing time.
         self._returned_at_s = -inf
+        # The drafts change about twice in an interval, and are listed five times a second.
+        self._voting_inputs: object = None
+        self._voting_drafts: list[StatementDraft] = []
         exchange.add_source(self._list_voting_drafts)
         exchange.add_source(self._list_grace_drafts)
         exchange.add_source(self._list_end_drafts)
@@ -85,8 +88,9 @@ class Ticker:
             self._scope, self._used_grace_s, self._returned_at_s = self._get_scope(), 0.0, -inf
             self._intervals = LiveIntervals(context, self._time)
         is_awaiting_readings = self._time.is_awaiting_readings()
-        is_live = context.replica.is_live and self._is_ticking()
-        if self._was_live and not context.replica.is_live:
+        is_ledger_live = context.replica.is_live
+        is_live = is_ledger_live and self._is_ticking()
+        if self._was_live and not is_ledger_live:
             self._detection_delay_s = self._estimate_detection_delay_s()
         self._was_live = is_live
         if not is_live:
@@ -130,10 +134,19 @@ class Ticker:
         is_open = state.phase is Phase.OPEN and state.grace_ended_index is None
         return is_open and not state.is_grace_blocked
 
-    def _list_voting_drafts(self) -> Iterator[StatementDraft]:
-        state, last_index = self._context.state, self._intervals.last_index
+    def _list_voting_drafts(self) -> list[StatementDraft]:
+        state, intervals = self._context.state, self._intervals
+        last_index = intervals.last_index
         if last_index is None or not self._is_ticking() or self._scope != self._get_scope():
-            return
+            return []
+        inputs = (intervals, intervals.added_count, last_index, state.voting_ticks)
+        if inputs != self._voting_inputs:
+            self._voting_inputs = inputs
+            self._voting_drafts = list(self._build_voting_drafts(last_index))
+        return self._voting_drafts
+
+    def _build_voting_drafts(self, last_index: int) -> Iterator[StatementDraft]:
+        state = self._context.state
         indexes_by_certainty = self._intervals.indexes_by_certainty
         for is_certain, indexes in indexes_by_certainty.items():
             # This server also collects statements that precede its own, or are less certain.
@@ -155,9 +168,10 @@ class Ticker:
             yield StatementDraft(GraceEndBounded(state.recovery_digest, max_end_ms), True, inf)
 
     def _list_grace_drafts(self) -> Iterator[StatementDraft]:
-        state, used_s = self._context.state, self.get_used_grace_s()
+        state = self._context.state
         if state.grace_started_index is None or not self._is_ticking():
             return
+        used_s = self.get_used_grace_s()
         elapsed_s = self._context.runtime.get_monotonic_s() - self._last_live_s
         is_live = self._was_live and elapsed_s < MIN_PAUSE_S
         is_awaiting_readings = self._time.is_awaiting_readings()
