@@ -115,6 +115,8 @@ def open_meeting(port: int) -> tuple[Manifest, list[dict]]:
 def close_meeting() -> None:
     """With all processes running, enter the paper ballots, decrypt the total and export it."""
     wait_until(lambda: read_follower_status("anna")["is_awaiting_paper"], TIMEOUT_S)
+    online_count = CLUSTER_SIZE + RESERVE_SIZE
+    wait_until(lambda: read_follower_status("mirror")["ballot_count"] == online_count, TIMEOUT_S)
     Path("totals.toml").write_text(PAPER_TOTALS)
     run_command(f"postal count postal.csv --totals totals.toml {OFFICER_OPTIONS} --yes")
     for name in TRUSTEE_NAMES:
