@@ -9,11 +9,13 @@ import json
 import shutil
 import sqlite3
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import chdir, closing, contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+from ruvera.consensus.replica import CHECKPOINT_SAVE_INTERVAL_S
 from ruvera.election.manifest import Manifest
 from ruvera.protocol.device_step import Stage
 from tests.compatibility.elections import (
@@ -163,5 +165,7 @@ def generate_meetings(output_directory: Path, port: int) -> None:
             shutil.unpack_archive(snapshot)
             with start_processes():
                 finish_meeting()
+                # `export --data` confirms only the entries of a stored checkpoint.
+                time.sleep(2 * CHECKPOINT_SAVE_INTERVAL_S)
             write_expected_values(Path(), manifest, voters)
             shutil.make_archive(str(output_directory / f"{phase}-meeting"), "xztar")
