@@ -181,7 +181,7 @@ def test_cancelled_election_is_certified_and_its_keys_are_erased(run_command, ma
     assert "control characters" in run_command(f"cancel request {ELECTION} --reason \x1b", 1).stderr
     run_command(f"cancel request {ELECTION} --reason Mistake")
     assert "1 of the 4 required" in run_command(approve_command).stdout
-    run_command(f"cancel withdraw {ELECTION}")
+    assert "is withdrawn" in run_command(f"cancel withdraw {ELECTION}").stdout
     assert (
         "0 of the 4 required"
         in run_command(f"cancel request {ELECTION} --reason '{REASON}'").stdout

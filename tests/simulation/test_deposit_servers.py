@@ -276,7 +276,7 @@ def test_deposits_are_abandoned_only_with_consent_and_after_a_stall(
             node.deposits.abandonment.accept_officer_signature(signature)
     election.world.run_for(25 if has_officer else 60)
     assert not list_entries(election, DepositsAbandoned)
-    assert "3 trustees must run" in nodes[0].describe_blockers()[0]
+    assert "3 trustees must run `ruvera trustee run`" in nodes[0].describe_blockers()[0]
     nodes[-1].deposits.abandonment.has_consent = not has_officer
     election.wait_until(lambda: election.get_state().tally, 30, "result")
     assert election.get_state().deposits.is_abandoned

@@ -50,7 +50,9 @@ def test_set_survives_with_a_threshold_of_trustees_of_whom_one_has_lost_its_disk
     first.start()
     second.start()
     names = [item.name for item in election.manifest.trustees[2:]]
-    assert_recovery_waits(election, f"2 have shown theirs. Start `ruvera trustee` of {names[0]}, ")
+    assert_recovery_waits(
+        election, f"2 have shown theirs. Start `ruvera trustee run` of {names[0]}, "
+    )
     third.start()
     election.wait_until(lambda: election.get_state().recoveries, 60, "recovery")
     assert election.get_state().ballot_count == 12

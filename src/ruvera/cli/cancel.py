@@ -63,7 +63,7 @@ def request_cancellation(manifest: Manifest, officer_key_path: Path | None, reas
 def withdraw_request(manifest: Manifest, officer_key_path: Path | None) -> None:
     """As the officer, withdraw a request that a quorum has not yet approved."""
     _commit_request(manifest, officer_key_path, "")
-    click.echo("No cancellation is requested.")
+    click.echo("Any request to cancel is withdrawn, and its approvals are void.")
 
 
 @cancel_group.command("approve")

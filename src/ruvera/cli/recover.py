@@ -93,7 +93,7 @@ def recover_ledger(
         else:
             click.echo(
                 f"Until the close, the recovery waits for {manifest.trustee_threshold} of the "
-                f"{manifest.trustee_count} trustees to run `ruvera trustee`, which has a copy."
+                f"{manifest.trustee_count} trustees to run `ruvera trustee run`, which has a copy."
             )
         if is_officer_waived:
             click.echo(

@@ -89,7 +89,8 @@ class TrusteeOffers:
         action = "shown" if self.is_collecting else "uploaded"
         return (
             f"recovery needs the ledger copies of {manifest.trustee_threshold} trustees, and "
-            f"{len(trustees)} have {action} theirs. Start `ruvera trustee` of {', '.join(names)}"
+            f"{len(trustees)} have {action} theirs. "
+            f"Start `ruvera trustee run` of {', '.join(names)}"
             ". If too few can return, recover again with `ruvera recover --without-trustees`"
         )
 

@@ -75,7 +75,8 @@ class Closing:
         if not state.deposits.is_settled:
             return (
                 f"closing waits for {format_count(state.deposits.waiting_count, 'deposit')}; "
-                f"{state.manifest.trustee_threshold} trustees must run `ruvera trustee` together"
+                f"{state.manifest.trustee_threshold} trustees must run "
+                "`ruvera trustee run` together"
             )
         if state.is_awaiting_paper:
             voters = format_count(len(state.amendments.postal_voters), "postal voter")
