@@ -114,12 +114,12 @@ class DepositCopier:
 
     def _scan_deposits(self) -> None:
         context, now_s = self._context, self._context.runtime.get_monotonic_s()
-        if not context.replica.is_ready or self._is_erased:
-            return
-        if context.state.is_finished:
+        # After the result, the peers that this server needs to rejoin may never return.
+        if context.state.is_finished and not self._is_erased:
             self._is_erased = self.is_restored = True
             self._searches = {}
             self._table.erase_all()
+        if not context.replica.is_ready or self._is_erased:
             return
         waiting = {deposit.digest: deposit for deposit in self._iterate_waiting_deposits()}
         # After a start, the deposits may be old, and this disk may be empty.
