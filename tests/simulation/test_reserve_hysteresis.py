@@ -5,7 +5,10 @@ import pytest
 from ruvera.election.deposit_entries import SetOpened
 from ruvera.ledger.deposits import DepositState
 from ruvera.node.deposits.reserve_history import PEAK_WINDOW_S
-from tests.simulation.harness.observers import list_entries
+from ruvera.node.gateway import cast_deposit
+from ruvera.node.lobby.exclusive_requests import ExclusiveRequests
+from ruvera.protocol.frames import DepositRequest
+from tests.simulation.harness.observers import list_entries, record_frames
 
 MIN_RESERVE_SIZE = 12
 PEAK_RESERVE_SIZE = 22
@@ -65,3 +68,18 @@ def test_a_set_opens_at_the_turnover_age_despite_a_recent_peak(election, monkeyp
     assert not list_entries(election, SetOpened)
     election.wait_until(lambda: list_entries(election, SetOpened), 10, "set")
     assert election.get_state().open_clusters
+
+
+@pytest.mark.parametrize("server_count", [8])
+def test_gateways_share_a_shortfall_of_the_reserve_in_heavy_traffic(election, monkeypatch):
+    election.add_devices(480, spread_s=1, rtt_ms=40.0)
+    election.world.run_for(2)
+    # As in an overload: each cast gets a request at once, and none from the root.
+    monkeypatch.setattr(cast_deposit, "REQUEST_DELAY_S", 0.0)
+    monkeypatch.setattr(ExclusiveRequests, "request_if_needed", lambda *_: False)
+    set_reserve_size(monkeypatch, PEAK_RESERVE_SIZE + 10)
+    requests = record_frames(election, DepositRequest)
+    election.add_devices(150, spread_s=0.1, rtt_ms=40.0)
+    election.add_devices(350, spread_s=3, rtt_ms=40.0)
+    election.world.run_for(5)
+    assert 10 <= sum(request.is_exclusive for request in requests) <= 30

@@ -2,6 +2,7 @@
 
 from math import inf
 
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.node.gateway.actions import (
     Action,
     DeferDeposit,
@@ -15,7 +16,7 @@ from ruvera.node.gateway.actions import (
 from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.gateway.cast_environment import CastEnvironment
 from ruvera.node.gateway.cast_state import DEPOSIT_TRANSITIONS, DepositState, verify_transition
-from ruvera.node.timing import FLUSH_DELAY_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import DEVICE_TIMEOUT_S, FLUSH_DELAY_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.protocol import frames
 from ruvera.protocol.frames import DepositKind, RefusalReason
 from ruvera.serialization import encode
@@ -28,6 +29,8 @@ MAX_REQUEST_LEAD_S = 0.7 * PEER_TIMEOUT_S
 EXCESS_REQUEST_DELAY_S = 6 * PEER_TIMEOUT_S
 # A later request could miss the end of the grace.
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
+# If every cast got a request, all gateways together would fill the reserve in this time.
+REFILL_DURATION_S = PEER_TIMEOUT_S
 
 
 class CastDeposit:
@@ -210,4 +213,21 @@ class CastDeposit:
             self._environment.unproven_exclusive_casts,
         )
         is_short = deposits.pending.exclusive_count + len(unproven) < deposits.reserve_size
-        return is_short and self._may_be_exclusive()
+        return is_short and self._may_be_exclusive() and self._is_selected_for_reserve()
+
+    def _is_selected_for_reserve(self) -> bool:
+        """Return whether this cast is among those that fill the reserve's shortfall.
+
+        Every gateway sees the same shortfall until a commit. In heavy traffic each therefore draws
+        its share, or hundreds of casts would forgo their peer clusters for ten missing deposits.
+        """
+        deposits, traffic = self._context.state.deposits, self._environment.placement.traffic
+        if (
+            not traffic.is_heavy()
+            or deposits.pending.exclusive_count < MIN_SET_SIZE
+            or self._environment.clock.get_time_until_close_s() <= DEVICE_TIMEOUT_S
+        ):
+            return True
+        missing_count = deposits.reserve_size - deposits.pending.exclusive_count
+        cast_count = REFILL_DURATION_S * traffic.get_voter_rate()
+        return self._context.runtime.rng.random() * cast_count < missing_count
