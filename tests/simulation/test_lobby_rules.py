@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened
+from ruvera.node.lobby import exclusive_requests
 from ruvera.node.lobby.lobby import MIN_ROSTER_SIZE
 from ruvera.node.lobby.messages import LobbyWaitReason, StartCluster, SubmitTickets
 from tests.simulation.harness.final_checks import (
@@ -87,6 +88,16 @@ def test_slow_devices_in_heavy_traffic_deposit_and_delay_no_roster(election):
     rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]
     assert sum(min(roster) < 4 for roster in rosters) <= 1
     assert_counted(election, election.devices)
+
+
+def test_slow_devices_without_an_exclusive_deposit_delay_only_one_roster(election, monkeypatch):
+    monkeypatch.setattr(exclusive_requests, "SLOW_DEVICE_EXTRA_COUNT", 0)
+    for region in range(4):
+        election.add_devices(1, region=region, rtt_ms=1100, reading_s=6.5 + region / 2)
+    election.add_devices(1000, spread_s=10.5, reading_s=3, rtt_ms=70)
+    wait_for_receipts(election, election.devices[:4], timeout_s=18)
+    rosters = [entry.voter_indexes for entry in list_entries(election, ClusterOpened)]
+    assert [sum(voter < 4 for voter in roster) for roster in rosters if min(roster) < 4] == [4]
 
 
 def test_end_of_steady_traffic_strands_nobody(election):

@@ -237,7 +237,7 @@ class Lobby:
             self._claim_until_s = now_s + timing.TICKET_LIFETIME_S
 
     def _seat_voters(self, now_s: float) -> None:
-        """In heavy traffic, slow devices share rosters, unless they have waited too long."""
+        """In heavy traffic, slow devices share rosters. Others fill one up after a timeout."""
         if not self._context.reserve.proof:
             return  # No device would deal.
         size, is_heavy = self._placement.get_roster_size(), self._placement.traffic.is_heavy()
@@ -247,8 +247,10 @@ class Lobby:
             # A device whose cast times out during the round would stall its cluster.
             has_time = waited_s + ticket.earlier_wait_ms / 1000 < MAX_SEATED_CAST_AGE_S
             if has_time and not ticket.is_silent:
-                is_apart = is_heavy and waited_s < SLOW_ROSTER_WAIT_S and self._is_slow(ticket)
-                queues[is_apart].append(item)
+                queues[is_heavy and self._is_slow(ticket)].append(item)
+        if any(now_s - item.joined_s >= SLOW_ROSTER_WAIT_S for item in queues[1]):
+            # One at a time, each of them would delay another cluster.
+            queues = queues[1] + queues[0], []
         for queue in queues:
             while len(queue) >= size or (
                 len(queue) >= MIN_ROSTER_SIZE
