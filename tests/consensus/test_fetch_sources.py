@@ -2,7 +2,7 @@
 
 import pytest
 
-from ruvera.consensus.messages import FetchReply
+from ruvera.consensus.messages import FetchReply, FetchRequest
 from tests.support.replicas import start_cluster
 
 
@@ -38,3 +38,29 @@ def test_server_catches_up_although_its_only_regional_peer_sends_short_replies(
     cluster.start_servers([victim])
     cluster.wait_until_converged(timeout_s=5)
     assert any(sender == liar for sender, _, _ in replies)
+
+
+def test_restarted_region_does_not_fetch_from_the_leader_if_first_slices_are_slow():
+    cluster = start_cluster(12)
+    leader, world = cluster.find_leader(), cluster.world
+    region = (world.hosts[leader].region + 1) % 4
+    servers = [host.index for host in world.hosts if host.region == region]
+    cluster.crash_servers(servers)
+    for _ in range(3):
+        cluster.commit_payloads(300)
+    world.run_for(2)
+
+    def delay_reply(sender, receiver, message):
+        if not isinstance(message, FetchReply) or len(message.records) < 100:
+            return True
+        world.schedule(0.7, cluster.deliver_message, sender, receiver, message)
+        return False
+
+    world.message_filters.append(delay_reply)
+    requests = cluster.record_messages(FetchRequest)
+    cluster.start_servers(servers)
+    cluster.wait_until_converged(timeout_s=5)
+    sources = [
+        receiver for _, receiver, item in requests if item.end_index > item.first_index + 100
+    ]
+    assert len(sources) == len(servers) and leader not in sources

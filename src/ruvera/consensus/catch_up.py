@@ -194,6 +194,11 @@ class CatchUp:
             return False  # A later Append resumes the transfer.
         return context.matched_size < size or context.log.committed_size < committed_size
 
+    def _is_far_behind(self) -> bool:
+        """Return whether this log lacks many committed entries, which any live peer has."""
+        gap_size = self._follower.leader_committed_size - self._context.matched_size
+        return gap_size >= LARGE_GAP_ENTRIES
+
     def _choose_source(self) -> int:
         """Return a live peer of this region; after failures, another one or the leader."""
         context = self._context
@@ -202,6 +207,9 @@ class CatchUp:
         nearby_peers = [peer for peer in peers if context.get_region(peer) == region]
         if self._follower.leader_size - context.matched_size <= SMALL_GAP_ENTRIES:
             tiers = [nearby_peers, [leader], peers]
+        elif self._is_far_behind():
+            # A whole region may have restarted, and would saturate the leader.
+            tiers = [nearby_peers or peers, nearby_peers or peers, peers, [leader]]
         else:
             tiers = [nearby_peers, nearby_peers, peers, [leader]]
         tiers = [tier for tier in tiers if tier]
@@ -221,6 +229,8 @@ class CatchUp:
         self._context.runtime.send(self._source, request)
         # The timeout grows with each failure, so that a slow link is not sent duplicates forever.
         timeout_s = FETCH_TIMEOUT_S * min(1 + self._failure_count, 8)
+        if self._is_far_behind():  # TCP's slow start needs about seven round trips for a slice.
+            timeout_s = max(timeout_s, TARGET_SLICE_DURATION_S)
         self._context.runtime.call_later(timeout_s, lambda: self._expire_request(request))
 
     def _expire_request(self, request: FetchRequest) -> None:
