@@ -107,3 +107,17 @@ def test_endorser_signs_a_number_only_for_an_admissible_preview_of_its_leader(fa
     replies = cluster.record_messages(Endorsement)
     cluster.deliver_message(leader, endorser, request)
     assert len(replies) == (fault is None)
+
+
+def test_new_leader_continues_the_surge_from_its_first_round(cluster, check_counts):
+    previous_leader = cluster.find_leader()
+    cluster.crash_servers([previous_leader])
+    cluster.world.run_until(lambda: cluster.find_leader() is not None, 3, 0.002)
+    leader, endorsers = cluster.find_leader(), get_endorsers(cluster)
+    assert len(endorsers) == 2 * cluster.manifest.fault_limit + 1
+    assert {previous_leader, leader}.isdisjoint(endorsers)
+    payloads = run_surge(cluster, 0.2)
+    wait_until_committed(cluster, payloads)
+    assert not any(check_counts[leader, item] for item in payloads)
+    cluster.world.run_for(4)
+    assert get_endorsers(cluster) == ()

@@ -104,6 +104,15 @@ async def test_broadcast_arrives_in_order_with_the_certified_sender(mesh):
     assert all(items == expected for items in mesh.received.values())
 
 
+async def test_closed_peer_is_reported_once(mesh):
+    await mesh.connect_servers(3)
+    peer_indexes = []
+    mesh.transports[0].on_disconnect = peer_indexes.append
+    mesh.transports.pop(2).close()
+    await mesh.wait_for_peer_count(1)
+    assert peer_indexes == [2]
+
+
 async def test_message_to_the_own_server_arrives_later_in_order_and_without_a_copy(mesh):
     mesh.start_server(0)
     data = bytes(100)

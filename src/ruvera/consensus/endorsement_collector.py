@@ -75,11 +75,20 @@ class EndorsementCollector:
         self._previewed_endorsers: Sequence[int] = ()
         self._hedge_until_s = -inf
         self._macs_size = ROUND_MAC_SIZE * context.manifest.server_count
-        context.surge_endorsers = ()
 
     def admit_payload(self, payload: bytes) -> bool:
         """Return whether to queue `payload`. The caller must then queue it."""
         return self._surge.admit_payload(payload)
+
+    def resume_surge(self, candidates: Sequence[int]) -> None:
+        """Continue the previous leader's surge, if there was one, with the first `candidates`.
+
+        Every pending entry is submitted again at once, before its rate could be measured.
+        """
+        context = self._context
+        if context.surge_endorsers and uses_endorsers(context.manifest):
+            self._surge.start_surge(candidates)
+        context.surge_endorsers = self._surge.servers
 
     def update_surge(self, now_s: float) -> None:
         """Start or end a surge, and replace those of its endorsers that have failed."""

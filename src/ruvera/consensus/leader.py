@@ -120,11 +120,12 @@ class Leader:
         unprepared_records = log.read_records(view.base.size, log.size)
         log.truncate(view.base.size)
         self._round_number = 1
+        silent_servers = set(context.peers).difference(self._voter_nonces)
+        self.endorsements.resume_surge(self._detector.list_endorser_candidates(silent_servers))
         append = self._build_append(self._first_round.payloads, self._round_number, view=view)
         if context.is_ready or context.last_append_s == -inf:
             context.runtime.broadcast(context.peers, append)
         else:  # An earlier cold start failed, perhaps since this large round saturated an uplink.
-            silent_servers = set(context.peers).difference(self._voter_nonces)
             self._fan_out.send_message(append, self._detector.relay_ranks_s, silent_servers)
         self._last_round_s = append.sent_at_s
         self._append_locally(append)
@@ -201,6 +202,11 @@ class Leader:
         for server in servers:
             self._detector.evict_server(server)
         self.handle_tick()
+
+    def handle_disconnect(self, server: int) -> None:
+        """Use `server` as no relay from now on. The next tick announces its eviction."""
+        self._detector.record_disconnect(server, self._context.clock.get_time_s())
+        self._silent_servers |= {server}
 
     def enqueue_payload(self, sender: int, payload: bytes) -> None:
         """Queue `payload`, unless it is a retry or inadmissible, or the queue is full."""

@@ -50,6 +50,7 @@ class FailureDetector:
         # Excludes replayed and late acknowledgements, with which a relay could prevent probes.
         self._last_progress_s = [now_s] * server_count
         self._live_until_s = [-inf] * server_count
+        self._disconnect_times_s = [-inf] * server_count
         # Until a server acknowledges, it is neither among the fastest nor lagging.
         self._lag_s = [CONGESTED_LAG_S] * server_count
         self._slow_disk_servers: set[int] = set()
@@ -66,17 +67,19 @@ class FailureDetector:
         """Record that `item` arrived at `now_s`."""
         self._last_contact_s[item.server] = now_s
         self._acknowledging_servers.add(item.server)
+        # A relay may deliver the last acknowledgement of a process after its connection has closed.
+        is_connected = item.sent_at_s >= self._disconnect_times_s[item.server]
         if item.sent_at_s > self._last_round_s[item.server]:
             self._last_round_s[item.server] = self.relay_ranks_s[item.server] = item.sent_at_s
             self._lag_s[item.server] = now_s - item.sent_at_s
-            if self._lag_s[item.server] < MAX_LAG_S:
+            if is_connected and self._lag_s[item.server] < MAX_LAG_S:
                 self._last_progress_s[item.server] = now_s
             if item.has_slow_disk:
                 self._slow_disk_servers.add(item.server)
                 self.relay_ranks_s[item.server] -= MAX_LAG_S
             else:
                 self._slow_disk_servers.discard(item.server)
-        if item.is_ready and now_s - item.sent_at_s < MAX_LAG_S:
+        if item.is_ready and is_connected and now_s - item.sent_at_s < MAX_LAG_S:
             self._live_until_s[item.server] = now_s + LIVE_TIMEOUT_S
 
     def record_certified_batch(self, duration_s: float) -> None:
@@ -102,6 +105,11 @@ class FailureDetector:
         """Remove `server` from the live servers."""
         self._live_until_s[server] = -inf
         self._pending_writes.pop(server, None)
+
+    def record_disconnect(self, server: int, now_s: float) -> None:
+        """Evict `server`, and treat it as silent, until it acknowledges a round after `now_s`."""
+        self.evict_server(server)
+        self._disconnect_times_s[server], self._last_progress_s[server] = now_s, -inf
 
     def list_live_servers(self, now_s: float) -> tuple[int, ...]:
         """Return the members that are caught up and acknowledged recently, in order.

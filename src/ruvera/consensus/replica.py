@@ -298,6 +298,13 @@ class Replica:
         if self._leader is not None:
             self._leader.evict_servers(servers)
 
+    def handle_disconnect(self, server: int) -> None:
+        """Suspect `server` before any timeout, since an exiting process closes its connections."""
+        if self._leader is not None:
+            self._leader.handle_disconnect(server)
+        else:
+            self._view_change.handle_disconnect(server)
+
     def take_link_probes(self, servers: Sequence[int], count: int) -> list[int]:
         """On the leader, return up to `count` of `servers`, whose links the caller then tests."""
         if self._leader is None:

@@ -45,6 +45,11 @@ class SurgeEndorsers:
             self._preview_payload(payload)
         return True
 
+    def start_surge(self, candidates: Sequence[int]) -> None:
+        """Assume the rate of a surge, and select its endorsers from `candidates`."""
+        self._entry_rate = SURGE_START_RATE
+        self.select_servers(candidates)
+
     def update_surge(self, now_s: float) -> bool:
         """Return whether the rate of entries at `now_s` is that of a surge."""
         self._entry_rate *= exp((self._updated_at_s - now_s) / RATE_WINDOW_S)

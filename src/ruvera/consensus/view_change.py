@@ -106,6 +106,10 @@ class ViewChange:
             self._supported_candidates.clear()
             self._failed_kind, self._has_abandoned_campaign = None, False
 
+    def handle_disconnect(self, server: int) -> None:
+        """Record that the connection to `server` has closed."""
+        self._policy.record_disconnect(server)
+
     def cancel_campaign(self) -> None:
         """Ignore further replies to the current campaign."""
         self._campaign = self._overdue_vote = None

@@ -16,6 +16,9 @@ ELECTION_TIMEOUT_S = 1.2
 MIN_LEADER_LEASE_S = 0.4
 LEADER_LEASE_PER_ENTRY_S = 0.004
 MAX_LEADER_LEASE_S = 0.8
+# The lease for ELECTION_TIMEOUT_S after the connection to the leader has closed. It does not end at
+# once, since relays may deliver the rounds of a leader that works.
+DISCONNECTED_LEASE_S = 0.1
 # Times f, the least mean time between two votes for one candidate. Each vote ends all campaigns in
 # earlier terms, so f malicious candidates must leave time for an honest one.
 VOTE_INTERVAL_S = 2 * ELECTION_TIMEOUT_S
@@ -34,12 +37,20 @@ class VotePolicy:
         self._terms = terms
         self._transfer = transfer
         self._next_vote_s = [-inf] * context.manifest.server_count
+        self._disconnect_times_s = [-inf] * context.manifest.server_count
+
+    def record_disconnect(self, server: int) -> None:
+        """Record that the connection to `server` has closed."""
+        self._disconnect_times_s[server] = self._context.clock.get_time_s()
 
     def has_recent_leader(self, lease_count: float = 1.0) -> bool:
         """Return whether this server has heard from its leader within `lease_count` leases."""
         context = self._context
         lease_s = MIN_LEADER_LEASE_S + LEADER_LEASE_PER_ENTRY_S * context.peak_round_entry_count
-        silence_s = context.clock.get_time_s() - context.last_append_s
+        now_s = context.clock.get_time_s()
+        if now_s - self._disconnect_times_s[context.term_owner] < ELECTION_TIMEOUT_S:
+            lease_s = DISCONNECTED_LEASE_S
+        silence_s = now_s - context.last_append_s
         return context.has_leader and silence_s < lease_count * min(lease_s, MAX_LEADER_LEASE_S)
 
     def build_status(self) -> VoterStatus:

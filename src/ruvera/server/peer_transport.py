@@ -56,6 +56,8 @@ class PeerTransport:
     def __init__(self, manifest: Manifest, server_index: int, contexts: PeerContexts) -> None:
         self.server_index = server_index
         self.dropped_frame_count = 0
+        # Called with the index of a peer whose last connection has closed.
+        self.on_disconnect: Callable[[int], None] = lambda _: None
         self._manifest = manifest
         self._contexts = contexts
         self._loop = asyncio.get_running_loop()
@@ -180,6 +182,7 @@ class PeerTransport:
             logger.info("lost the connection to server %d", peer_index)
             link.connections.pop()
             _abort_connections(link, keep_count=0)
+            self.on_disconnect(peer_index)
         elif connection in link.connections:
             link.connections.remove(connection)
         elif connection in link.connections_before_hello:

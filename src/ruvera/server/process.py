@@ -161,6 +161,7 @@ async def start_components(
         resources.enter_context(create_listening_socket(options.listen_host, port))
         for port in (server.peer_port, server.port)
     )
+    transport.on_disconnect = node.context.replica.handle_disconnect
     transport.start(peer_socket, runtime.dispatch_frame)
     resources.callback(transport.close)
     admission = AdmissionControl(
