@@ -4,8 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterAborted, ClusterOpened, ClusterReassigned
-from ruvera.node.coordinator.messages import ForwardReply, ForwardRequest, StandbyRoster
+from ruvera.node.coordinator.messages import (
+    AdoptionRequest,
+    ForwardReply,
+    ForwardRequest,
+    StandbyRoster,
+)
 from ruvera.node.coordinator.standby import MAX_ROSTER_COUNT
+from ruvera.node.evidence import store
+from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
@@ -15,7 +22,13 @@ from ruvera.serialization import encode
 from tests.simulation.harness.device_socket import DeviceSocket
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.observers import list_entries, record_frames, record_messages
-from tests.simulation.harness.scenarios import BEFORE_DEAL, assert_counted, wait_for_cluster
+from tests.simulation.harness.scenarios import (
+    BEFORE_DEAL,
+    assert_counted,
+    deliver_only_some_certificates,
+    select_follower,
+    wait_for_cluster,
+)
 
 pytestmark = [
     pytest.mark.parametrize("server_count", [8]),
@@ -80,6 +93,51 @@ def test_members_are_counted_although_their_gateway_dies_while_it_sends_its_own_
     election.unreachable_servers.clear()
     devices += election.add_devices(other_voter_count, spread_s=1, rtt_ms=70)
     assert_counted(election, devices, timeout_s=40)
+
+
+def test_successor_commits_its_copy_of_the_evidence_without_any_member(election):
+    def is_completed(message):
+        return message.is_complete and not list_entries(election, ClusterReassigned)
+
+    replies = record_messages(election, EvidenceStored, is_completed)
+    record_messages(election, AttestationCopy, lambda _: True)
+    devices = election.add_devices(20, rtt_ms=70)
+    _, coordinator = wait_for_cluster(election)
+    election.wait_until(lambda: sum(item.is_complete for *_, item in replies) >= 5, 5, "evidence")
+    election.silence_devices(devices)
+    election.crash_server(coordinator)
+    election.wait_until(lambda: election.get_state().ballot_count == 20, 3, "subtotal")
+    assert len(list_entries(election, ClusterReassigned)) == 1
+
+
+def test_no_holder_verifies_a_draft_again_for_a_successor(election, monkeypatch):
+    server_indexes, create_job = [], store.create_draft_job
+
+    def count_job(context, *arguments):
+        server_indexes.append(context.runtime.server_index)
+        return create_job(context, *arguments)
+
+    monkeypatch.setattr(store, "create_draft_job", count_job)
+    devices = election.add_devices(20, rtt_ms=70)
+    _, coordinator = wait_for_cluster(election)
+    deliver_only_some_certificates(election, 0)
+    first_indexes = set(server_indexes)
+    server_indexes.clear()
+    election.crash_server(coordinator)
+    wait_for_receipts(election, devices, timeout_s=5)
+    assert first_indexes and first_indexes.isdisjoint(server_indexes)
+
+
+def test_adoption_does_not_depose_a_coordinator_whose_opening_is_uncommitted(election):
+    leader = election.world.hosts[election.find_leader()].program
+    machine, follower = leader.context.machine, select_follower(election)
+    devices = election.add_devices(20, rtt_ms=70)
+    election.world.run_until(lambda: machine.get_speculative_state().open_clusters, 5, 0.005)
+    [cluster_id] = machine.get_speculative_state().open_clusters
+    assert not machine.committed.open_clusters
+    leader.supervisor._handle_adoption_request(follower, AdoptionRequest(cluster_id, 0))
+    wait_for_receipts(election, devices, timeout_s=2)
+    assert not list_entries(election, ClusterReassigned)
 
 
 def test_resumed_cluster_with_too_few_deals_dissolves(election):

@@ -78,7 +78,7 @@ class ElectionMachine(EntryPublisher):
         if known_verdict is not None and self._speculative is None:
             self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
             return known_verdict
-        state = self._speculative or self._get_speculative_state()
+        state = self._speculative or self.get_speculative_state()
         entry = try_decode_entry(payload)
         if known_verdict is None:
             verdict = judge_entry(state, entry, is_prevalidated, get_root)
@@ -129,7 +129,7 @@ class ElectionMachine(EntryPublisher):
 
     def get_recovery_digest(self, size: int) -> bytes:
         """Return the recovery digest after the first `size` entries, committed or not."""
-        recoveries = reversed(self._get_speculative_state().recoveries)
+        recoveries = reversed(self.get_speculative_state().recoveries)
         return next((item.recovery_digest for item in recoveries if item.ledger_index < size), b"")
 
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
@@ -178,7 +178,8 @@ class ElectionMachine(EntryPublisher):
         self._publish_commit()
         return True
 
-    def _get_speculative_state(self) -> ElectionState:
+    def get_speculative_state(self) -> ElectionState:
+        """Return the state after all appended entries, which may never commit. Do not change it."""
         if self._speculative is None:
             self._speculative = self.committed.create_fork()
             for payload, verdict, entry in self._uncommitted:

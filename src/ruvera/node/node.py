@@ -78,7 +78,9 @@ class TallyNode:
             context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
         )
         self.lobby = Lobby(context, placement, self.clock, self.deposits.reserve_history)
-        self.coordinator = Coordinator(context, placement, self.evidence, rosters, self.clock)
+        self.coordinator = Coordinator(
+            context, placement, self.evidence, self.evidence_store, rosters, self.clock
+        )
         self.supervisor = Supervisor(context)
         self.omission_watch = OmissionWatch(context, placement, self.clock)
 

@@ -24,9 +24,10 @@ from ruvera.node.coordinator.messages import (
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster, Standby
-from ruvera.node.coordinator.takeover import Polling
+from ruvera.node.coordinator.takeover import Polling, resume_attesting
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.evidence.messages import EvidenceStored
+from ruvera.node.evidence.store import EvidenceStore
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
@@ -57,6 +58,7 @@ class Coordinator:
         context: NodeContext,
         placement: Placement,
         fetcher: EvidenceFetcher,
+        store: EvidenceStore,
         rosters: RosterCache,
         election_clock: ElectionClock,
     ) -> None:
@@ -64,6 +66,7 @@ class Coordinator:
         self._context = context
         self._placement = placement
         self._fetcher = fetcher
+        self._store = store
         self._rosters = rosters
         self._election_clock = election_clock
         self._standby = Standby(context)
@@ -221,6 +224,9 @@ class Coordinator:
 
     def _take_over_cluster(self, cluster_id: bytes) -> None:
         cluster_round = self._create_round(cluster_id, ())
+        if stage := resume_attesting(cluster_round, self._store):
+            cluster_round.enter_stage(stage)
+            return
         self._poll_members(cluster_round, self._standby.recover_roster(cluster_id))
         for gateway, messages in self._early_attaches.items():
             for message in messages:
@@ -229,7 +235,7 @@ class Coordinator:
 
     def _poll_members(self, cluster_round: Round, roster: RecoveredRoster | None = None) -> None:
         holders = self._context.state.open_clusters[cluster_round.cluster_id].holders
-        stage = Polling(cluster_round, self._fetcher, holders, roster)
+        stage = Polling(cluster_round, self._fetcher, self._store, holders, roster)
         cluster_round.enter_stage(stage)
 
     def _create_round(self, cluster_id: bytes, tickets: tuple[Ticket, ...]) -> Round:

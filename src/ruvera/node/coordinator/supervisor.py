@@ -71,10 +71,12 @@ class Supervisor:
         self._first_seen_s = {key: self._first_seen_s.get(key, now_s) for key in open_clusters}
 
     def _handle_adoption_request(self, sender: int, request: AdoptionRequest) -> None:
-        replica, state, cluster_id = self._context.replica, self._context.state, request.cluster_id
+        if not self._context.replica.is_leader:
+            return
+        # An adoption that followed an uncommitted opening would depose a working coordinator.
+        state, cluster_id = self._context.machine.get_speculative_state(), request.cluster_id
         if (
-            not replica.is_leader
-            or cluster_id in self._submitted_s
+            cluster_id in self._submitted_s
             or cluster_id in state.open_clusters
             or state.get_cluster_end_index(cluster_id) is not None
             or request.voter_index in self._adoptions
@@ -86,8 +88,7 @@ class Supervisor:
         self._submit_entry(ClusterReassigned(cluster_id, sender, epoch=1))
 
     def _handle_tick(self) -> None:
-        replica, open_clusters = self._context.replica, self._context.state.open_clusters
-        now_s = self._clock.get_time_s()
+        replica, now_s = self._context.replica, self._clock.get_time_s()
         self._submitted_s = {
             cluster_id: time_s
             for cluster_id, time_s in self._submitted_s.items()
@@ -103,6 +104,8 @@ class Supervisor:
             return
         self._region_watch.handle_tick()
         live_servers = set(replica.live_servers)
+        # A reassignment then shares a commit with the opening, and skips a submitted subtotal.
+        open_clusters = self._context.machine.get_speculative_state().open_clusters
         for cluster_id, cluster in list(open_clusters.items()):
             if cluster_id in self._submitted_s:
                 continue

@@ -14,14 +14,16 @@ from ruvera.election.limits import (
 )
 from ruvera.errors import VerificationError
 from ruvera.node.coordinator.dealing import CollectingDeals
-from ruvera.node.coordinator.finishing import Certifying, Dissolving
+from ruvera.node.coordinator.finishing import Attesting, Certifying, Dissolving
 from ruvera.node.coordinator.messages import AttachMember
 from ruvera.node.coordinator.round import Round, RoundStage
 from ruvera.node.coordinator.standby import RecoveredRoster
+from ruvera.node.evidence.copies import read_evidence
 from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S, EvidenceFetcher, Search
 from ruvera.node.evidence.messages import EvidenceResponse
 from ruvera.node.evidence.permits import is_set_releasable
 from ruvera.node.evidence.replication import EvidenceReplication
+from ruvera.node.evidence.store import EvidenceStore, verify_cluster_draft
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
 from ruvera.protocol.frames import ClusterReply, Deal, Poll, Progress
@@ -54,6 +56,7 @@ class Polling(RoundStage):
         self,
         cluster_round: Round,
         fetcher: EvidenceFetcher,
+        store: EvidenceStore,
         holders: tuple[int, ...],
         roster: RecoveredRoster | None = None,
     ) -> None:
@@ -68,6 +71,7 @@ class Polling(RoundStage):
             cluster_round.rosters.add_roster(cluster_round.cluster_id, frame)
         self._recovered_roster = roster
         self._fetcher = fetcher
+        self._store = store
         self._holders = holders
         self._request = encode(Poll(cluster_round.cluster_id))
         self._answers: dict[int, Progress] = {}
@@ -228,14 +232,13 @@ class Polling(RoundStage):
     def _accept_draft(self, response: EvidenceResponse) -> bool:
         if response.draft is None:
             return False
-        context, placement = self.round.context, self.round.placement
-        replication = EvidenceReplication(
-            context, placement, response.cluster_id, response.draft, self._holders
-        )
         try:
-            draft = replication.verified_draft
+            replication = _create_replication(
+                self.round, self._store, response.draft, self._holders
+            )
         except VerificationError:
             return False
+        draft = replication.verified_draft
         confirmations = ConfirmationCollector(draft.cluster, draft.draft.positions)
         _add_confirmations(replication, confirmations, self._signatures)
         if len(confirmations.signatures) < MIN_ACCOMPLICE_COUNT:
@@ -243,6 +246,39 @@ class Polling(RoundStage):
         self._recovered = replication, confirmations
         self._end_search()
         return True
+
+
+def resume_attesting(cluster_round: Round, store: EvidenceStore) -> Attesting | None:
+    """Return the last stage if this server holds the complete evidence, which needs no member."""
+    context, cluster_id = cluster_round.context, cluster_round.cluster_id
+    stored = read_evidence(context.storage, cluster_id, None, None)
+    if stored.draft is None or stored.completion is None or not context.may_count_ballots:
+        return None
+    holders = context.state.open_clusters[cluster_id].holders
+    try:
+        replication = _create_replication(cluster_round, store, stored.draft, holders)
+        subtotal = replication.verified_draft.verify_completion(stored.completion)
+    except VerificationError:
+        return None
+    if not is_set_releasable(context.state, cluster_id, replication.verified_draft.draft):
+        return None
+    cluster_round.replication = replication
+    replication.send_draft()
+    replication.send_completion(subtotal, stored.completion)
+    return Attesting(cluster_round, replication)
+
+
+def _create_replication(
+    cluster_round: Round, store: EvidenceStore, draft: bytes, holders: tuple[int, ...]
+) -> EvidenceReplication:
+    """Return the replication of a predecessor's `draft`, or raise VerificationError."""
+    context, cluster_id = cluster_round.context, cluster_round.cluster_id
+    verified_draft = store.find_verified_draft(cluster_id, draft) or verify_cluster_draft(
+        context, cluster_id, draft
+    )
+    replication = EvidenceReplication(context, cluster_round.placement, cluster_id, draft, holders)
+    replication.verified_draft = verified_draft
+    return replication
 
 
 def _add_confirmations(

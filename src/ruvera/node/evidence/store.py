@@ -112,6 +112,17 @@ class EvidenceStore:
         context.machine.subscribe_subtotals(self._handle_subtotals)
         context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterReassigned)
 
+    def find_verified_draft(self, cluster_id: bytes, data: bytes) -> VerifiedDraft | None:
+        """Return the draft `data` if this server has verified it for a coordinator of the cluster.
+
+        Raise VerificationError if its members' keys no longer hold.
+        """
+        for upload in self._uploads.get(cluster_id, {}).values():
+            if upload.draft.verified is not None and upload.draft.data == data:
+                verify_draft_currency(self._context, cluster_id, upload.draft.verified)
+                return upload.draft.verified
+        return None
+
     def _handle_store(
         self, sender: int, message: StoreEvidence, draft: _Draft | None = None
     ) -> None:
@@ -134,7 +145,7 @@ class EvidenceStore:
             if upload is not None and message.draft in (None, upload.draft.data):
                 draft = upload.draft
             elif message.draft is not None:
-                draft = _Draft(message.draft)
+                draft = _Draft(message.draft, self.find_verified_draft(cluster_id, message.draft))
             else:
                 return
         if job := self._create_job(draft, message):

@@ -156,7 +156,8 @@ class MemberRelay:
             self.coordinator not in context.replica.live_servers
             or self.coordinator in context.state.suspended_servers  # The ledger rejects its entry.
         )
-        timeout_s = ORPHAN_ADOPTION_TIMEOUT_S if is_orphan else ADOPTION_TIMEOUT_S
+        orphan_timeout_s = context.loads.extend_timeout_s(ORPHAN_ADOPTION_TIMEOUT_S)
+        timeout_s = orphan_timeout_s if is_orphan else ADOPTION_TIMEOUT_S
         if now_s - self._unknown_since_s >= timeout_s:
             self._unknown_since_s = now_s
             self._actions.append(RequestAdoption(cluster_id))
