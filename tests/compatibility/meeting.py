@@ -75,7 +75,8 @@ def select_answers(row_index: int) -> list[list[int]]:
 
 @contextmanager
 def start_processes() -> Iterator[Manifest]:
-    with start_mirror(Path()), start_trustees(Path()), start_servers(Path()) as manifest:
+    # The servers' lock comes first, so that no follower reaches another test's copy of them.
+    with start_servers(Path()) as manifest, start_mirror(Path()), start_trustees(Path()):
         yield manifest
 
 
