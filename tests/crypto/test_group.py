@@ -1,6 +1,7 @@
 """Group laws, encodings and field hashing."""
 
 import pickle
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 from random import Random
 from unittest.mock import Mock
@@ -177,3 +178,33 @@ def test_compressed_encoding_round_trips(point):
 def test_invalid_compressed_point_is_rejected(data):
     with pytest.raises(VerificationError):
         Point.decode_compressed(data)
+
+
+def create_complete_generator(scalar):
+    generator = Generator(multiply_base(scalar))
+    for _ in range(group.SCALAR_SIZE):
+        generator.add_row()
+    return generator
+
+
+def test_every_table_entry_is_correct():
+    generator = create_complete_generator(7)
+    for digit in range(256):
+        scalar = int.from_bytes(bytes([digit] * group.SCALAR_SIZE))
+        assert combine_generators([(generator, scalar)]) == multiply_base(7 * scalar)
+    assert combine_generators([(generator, 3)], multiply_base(-21)) == IDENTITY
+
+
+def test_table_of_an_unreferenced_generator_outlives_the_call():
+    # More tables than one mapping holds, so a whole mapping loses its last other reference.
+    terms = ((create_complete_generator(scalar), 5) for scalar in range(1, 10))
+    assert combine_generators(terms) == multiply_base(5 * 45)
+
+
+def test_threads_build_and_use_one_table():
+    generator, rng = Generator(multiply_base(11)), Random(2)
+    scalars = [rng.getrandbits(256) for _ in range(2 * group.MAX_USES_WITHOUT_TABLE)]
+    with ThreadPoolExecutor(8) as executor:
+        results = list(executor.map(lambda item: combine_generators([(generator, item)]), scalars))
+    assert results == [multiply_base(11 * scalar) for scalar in scalars]
+    assert len(generator.rows) == group.SCALAR_SIZE

@@ -9,14 +9,16 @@ from collections.abc import Iterable, Sequence
 from functools import cache
 from itertools import compress, repeat
 from itertools import count as count_from
-from operator import add
 from random import Random
+from sys import byteorder
+from threading import Lock
 from typing import Any
 
 from coincurve._libsecp256k1 import ffi, lib  # type: ignore[import-not-found]
 from coincurve.context import GLOBAL_CONTEXT
 
 from ruvera.crypto.hashing import hash_fields
+from ruvera.crypto.table_memory import allocate_table, get_address
 from ruvera.errors import InvariantError, VerificationError
 
 ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
@@ -35,6 +37,14 @@ _UNCOMPRESSED_TAG = 4
 _HANDLE_TYPE = ffi.typeof("secp256k1_pubkey *")
 _ENCODING_TYPE = ffi.typeof(f"unsigned char[{POINT_SIZE}]")
 _SIZE_TYPE = ffi.typeof("size_t *")
+_HANDLE_ARRAY_TYPE = ffi.typeof("secp256k1_pubkey *[]")
+_ENTRY_SIZE = ffi.sizeof("secp256k1_pubkey")
+_ROW_SIZE = 256 * _ENTRY_SIZE
+_POINTER = struct.Struct("P")
+_ROW_POINTERS = struct.Struct(f"{SCALAR_SIZE}P")
+# A table's digit d stands for d + 1, since the identity can be no entry.
+_DIGIT_OFFSETS = int.from_bytes(b"\x01" * SCALAR_SIZE)
+_table_lock = Lock()
 
 # A cffi `secp256k1_pubkey *` that is never modified once shared, or None for the identity.
 _Handle = Any
@@ -156,7 +166,7 @@ def _parse_sec1(data: bytes) -> _Handle:
     return handle if lib.secp256k1_ec_pubkey_parse(_CONTEXT, handle, data, len(data)) else None
 
 
-def _sum_handles(handles: list[_Handle]) -> Point:
+def _sum_handles(handles: Sequence[_Handle]) -> Point:
     if not handles:
         return IDENTITY
     total = ffi.new(_HANDLE_TYPE)
@@ -189,6 +199,8 @@ def sum_encoded_points(encodings: Sequence[bytes]) -> Point:
 
 def combine_encoded_points(encodings: Sequence[bytes], scalars: Sequence[int]) -> Point:
     """Return the sum of each encoded point times its reduced scalar, or raise VerificationError."""
+    if len(encodings) == len(scalars) == 1:
+        return Point.decode(encodings[0]) * scalars[0]
     is_finite = [item != _IDENTITY_ENCODING for item in encodings]
     handles = _parse_finite_points(list(compress(encodings, is_finite)))
     multiply = lib.secp256k1_ec_pubkey_tweak_mul
@@ -209,7 +221,7 @@ def multiply_base(scalar: int) -> Point:
 
 
 class Generator:
-    """A long-lived `point`, with C arrays such that `rows[i] + digit` is `point * digit * 256**i`.
+    """A long-lived `point`, with a table: entry d of `rows[i]` is `point * (d + 1) * 256**i`.
 
     A table costs as much as 1,000 multiplications, so a device that casts one ballot builds none.
     """
@@ -218,21 +230,29 @@ class Generator:
         if point == IDENTITY:
             raise VerificationError("the identity cannot be a generator or an election key")
         self.point: Point = point
-        # A list of handles would cost three cache misses for each look-up instead of one.
-        self.rows: list[Any] = []
+        self.rows: list[bytes] | list[memoryview] = []
+        # Once the table is complete, a C array of the rows' addresses, read as one integer.
+        self.row_addresses = 0
         self.use_count = 0
 
     def add_row(self) -> None:
         """Extend the table, which is complete with SCALAR_SIZE rows."""
-        rows = self.rows
-        row = ffi.new("secp256k1_pubkey[256]")
-        step = self.point * 256 ** len(rows)
-        row[1] = step._handle[0]
-        for digit in range(2, 256):
-            lib.secp256k1_ec_pubkey_combine(_CONTEXT, row + digit, (row + 1, row + digit - 1), 2)
-        # Another thread may have added this row in the meantime.
-        if self.rows is rows and len(rows) < SCALAR_SIZE:
-            self.rows = [*rows, row]
+        with _table_lock:
+            if self.row_addresses:
+                return
+            row = ffi.new("secp256k1_pubkey[256]")
+            row[0] = (self.point * 256 ** len(self.rows))._handle[0]
+            for digit in range(1, 256):
+                lib.secp256k1_ec_pubkey_combine(_CONTEXT, row + digit, (row, row + digit - 1), 2)
+            self.rows = [*map(bytes, self.rows), bytes(ffi.buffer(row))]
+            if len(self.rows) == SCALAR_SIZE:
+                self._move_rows(allocate_table())
+
+    def _move_rows(self, table: memoryview) -> None:
+        table[:] = b"".join(self.rows)
+        self.rows = [table[start : start + _ROW_SIZE] for start in range(0, len(table), _ROW_SIZE)]
+        addresses = [get_address(ffi.from_buffer(row)) for row in self.rows]
+        self.row_addresses = int.from_bytes(_ROW_POINTERS.pack(*addresses), byteorder)
 
 
 def combine_generators(terms: Iterable[tuple[Generator, int]], addend: Point = IDENTITY) -> Point:
@@ -240,22 +260,26 @@ def combine_generators(terms: Iterable[tuple[Generator, int]], addend: Point = I
 
     A call adds at most one row to one table, so that none stalls a server's event loop.
     """
-    handles = [] if addend._handle is None else [addend._handle]
-    frequent_generator = None
+    points, frequent_generator = [addend], None
+    generators, pointers = [], bytearray()  # `generators` keeps the targets of `pointers` alive.
     for generator, scalar in terms:
-        if len(generator.rows) == SCALAR_SIZE:
-            digits = (scalar % ORDER).to_bytes(SCALAR_SIZE, "little")
-            # A zero digit stands for the identity, which has no table entry.
-            handles += compress(map(add, generator.rows, digits), digits)
+        if row_addresses := generator.row_addresses:
+            # Two operations on a long integer yield all pointers, with no object for each.
+            digits = ((scalar - _DIGIT_OFFSETS) % ORDER).to_bytes(SCALAR_SIZE, "little")
+            offsets = int.from_bytes(_ROW_POINTERS.pack(*digits), byteorder) * _ENTRY_SIZE
+            pointers += (row_addresses + offsets).to_bytes(_ROW_POINTERS.size, byteorder)
+            generators.append(generator)
             continue
         generator.use_count += 1
         if generator.use_count > MAX_USES_WITHOUT_TABLE:
             frequent_generator = generator
-        if (handle := generator.point.multiply_secret(scalar)._handle) is not None:
-            handles.append(handle)
+        points.append(generator.point.multiply_secret(scalar))
     if frequent_generator is not None:
         frequent_generator.add_row()
-    return _sum_handles(handles)
+    for point in points:
+        if point._handle is not None:
+            pointers += _POINTER.pack(get_address(point._handle))
+    return _sum_handles(ffi.from_buffer(_HANDLE_ARRAY_TYPE, pointers)) if pointers else IDENTITY
 
 
 def encode_points(points: Iterable[Point]) -> bytes:
