@@ -36,6 +36,7 @@ from ruvera.server.database import Database
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.server.http_api import create_application
+from ruvera.server.huge_pages import start_heap_collapsing
 from ruvera.server.key_directory_store import BackgroundKeyDirectoryStore
 from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.loop_runtime import LoopRuntime
@@ -112,6 +113,7 @@ def run_server(
     server = configuration.manifest.servers[configuration.server_index]
     configure_logging(server.name, options.log_level)
     reduce_collection_pauses()
+    start_heap_collapsing()
     uvloop.run(_serve_until_signal(options, configuration, transport_class))
     logger.info("server stopped")
 

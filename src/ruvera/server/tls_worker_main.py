@@ -21,6 +21,7 @@ from ruvera.server.device_socket import DeviceConnection, DeviceEndpoint
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.garbage_collection import reduce_collection_pauses
 from ruvera.server.http_relay import HttpRelay
+from ruvera.server.huge_pages import start_heap_collapsing
 from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.memory_usage import read_peak_rss_bytes
 from ruvera.server.request_router import (
@@ -184,6 +185,7 @@ async def serve_connections(connection: socket.socket, settings: TlsWorkerSettin
         MAX_HANDSHAKE_COUNT,
     )
     reduce_collection_pauses()
+    start_heap_collapsing()
     while True:
         link.send_message(Usage(time.process_time(), read_peak_rss_bytes()))
         await asyncio.sleep(CHECK_INTERVAL_S)
