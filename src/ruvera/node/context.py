@@ -16,8 +16,11 @@ from ruvera.node.connectivity import ConnectivityMonitor
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.reserve_prover import ReserveProver
 from ruvera.node.server_loads import ServerLoads
-from ruvera.protocol.frames import Join
+from ruvera.protocol.frames import Join, JoinHeader
+from ruvera.protocol.join import verify_header
 from ruvera.runtime import Runtime, Storage
+
+MAX_VERIFIED_HEADER_COUNT = 1024
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,6 +39,8 @@ class NodeContext:
     reserve: ReserveProver
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
     verified_joins: dict[Join, Point] = field(default_factory=dict)
+    # The join ID of the latest headers whose signature this server verified, with the key.
+    _join_ids: dict[tuple[JoinHeader, bytes], bytes] = field(default_factory=dict)
 
     @property
     def state(self) -> ElectionState:
@@ -61,6 +66,18 @@ class NodeContext:
     def may_count_ballots(self) -> bool:
         """Whether the ledger cannot have lost the revocation of an open cluster's member."""
         return not self.state.is_voting_paused and not self.state.is_officer_waived
+
+    def verify_header(self, header: JoinHeader, voter_key: bytes) -> bytes:
+        """Verify that `voter_key` signed `header`, and return the join ID.
+
+        A server that is the join's gateway, lobby, coordinator or attester does so only once.
+        """
+        join_ids, cache_key = self._join_ids, (header, voter_key)
+        if (join_id := join_ids.get(cache_key)) is None:
+            join_id = join_ids[cache_key] = verify_header(self.manifest, header, voter_key)
+            if len(join_ids) > MAX_VERIFIED_HEADER_COUNT:
+                del join_ids[next(iter(join_ids))]
+        return join_id
 
     def select_verified_joins(self, joins: Iterable[Join]) -> dict[Join, Point]:
         """Return the part of `verified_joins` that a job for `joins` needs."""

@@ -82,6 +82,8 @@ def build_roster(
 
 def find_join_key(electorate: Electorate, header: JoinHeader) -> bytes:
     """Return the current or superseded key under which to verify the signature of `header`."""
+    if not electorate.amendments.get_history(header.voter_index):
+        return electorate.roll.get_public_key(header.voter_index)
     join_id = compute_join_id(electorate.amendments.manifest.digest, header)
     return electorate.find_signing_key(header.voter_index, join_id, header.signature)
 

@@ -11,7 +11,6 @@ from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.join import verify_header
 from ruvera.protocol.roster import derive_cluster
 
 # The first attesters are near, and a late one must not delay the opening beyond the deals.
@@ -28,7 +27,7 @@ def attest_joins(context: NodeContext, sender: int, message: AttestJoins) -> Non
     for voter in message.voter_indexes:
         if voter not in headers:
             raise VerificationError(f"voter {voter} has no join in cluster {cluster_id.hex()}")
-        verify_header(manifest, headers[voter], electorate.get_public_key(voter))
+        context.verify_header(headers[voter], electorate.get_public_key(voter))
     if any(map(context.state.is_needed_for_reserve, message.voter_indexes)):
         return  # The coordinator repeats its request.
     granted_keys = _list_granted_keys(context, message)

@@ -17,11 +17,7 @@ from ruvera.protocol.frames import (
     RefusalReason,
     Refused,
 )
-from ruvera.protocol.join import (
-    is_ballot_of_header,
-    verify_gateway_signature,
-    verify_header,
-)
+from ruvera.protocol.join import is_ballot_of_header, verify_gateway_signature
 
 
 class UndecidedError(Exception):
@@ -101,7 +97,7 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
         raise RefusalError(RefusalReason.INVALID_BALLOT)
     try:
         voter_key = context.electorate.get_public_key(header.voter_index)
-        return verify_header(context.manifest, header, voter_key)
+        return context.verify_header(header, voter_key)
     except VerificationError as error:
         _verify_amendments_are_complete(context)
         raise RefusalError(RefusalReason.WRONG_CODE) from error

@@ -4,7 +4,7 @@ from ruvera.crypto.channel import verify_exchange_key
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.lobby.messages import Ticket
-from ruvera.protocol.join import is_ballot_of_header, verify_header
+from ruvera.protocol.join import is_ballot_of_header
 
 # Under 0.1% of ordinary devices are slower. See journal/decisions/critical-path.md.
 SLOW_RESPONSE_TIME_S = 1.0
@@ -25,7 +25,7 @@ def verify_ticket(context: NodeContext, ticket: Ticket) -> None:
         raise VerificationError(f"the ticket of voter {header.voter_index} has an unsigned ballot")
     verify_exchange_key(header.exchange_key)
     key = context.electorate.find_signing_key(header.voter_index, ticket.join_id, header.signature)
-    if verify_header(manifest, header, key) != ticket.join_id:
+    if context.verify_header(header, key) != ticket.join_id:
         raise VerificationError(f"the ticket of voter {header.voter_index} has a wrong join_id")
 
 
