@@ -1,7 +1,10 @@
 """The time monitor can fail: one scenario passes on the product and fails with each planted bug."""
 
+from unittest.mock import patch
+
 import pytest
 
+from ruvera.consensus.replica import Replica
 from ruvera.election.entries import GraceEndBounded
 from ruvera.ledger.state import ElectionState
 from ruvera.node.lifecycle import live_intervals, ticker
@@ -90,6 +93,22 @@ def run_provoking_election():
 
 def test_scenario_passes_without_a_planted_bug():
     run_provoking_election()
+
+
+def test_server_that_is_live_before_it_applies_the_end_of_the_grace_is_no_violation():
+    with SimulatedElection(seed=0, server_count=5, grace_s=GRACE_S) as election:
+        world = election.world
+        election.wait_until_open()
+        host = next(item for item in world.hosts if item.index != election.find_leader())
+        election.schedule_close(5)
+        world.isolate_servers([host.index])
+        world.run_for(GRACE_S + 30)
+        end_outage(election)
+        # A server is live once it has stored the entries, which can precede their application.
+        with patch.object(Replica, "is_live", True):
+            assert not host.program.clock.has_grace_expired()
+            election.time.take_sample()
+        finish_election(election)
 
 
 @pytest.mark.parametrize(

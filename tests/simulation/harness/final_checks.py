@@ -7,6 +7,7 @@ from operator import sub
 
 from msgspec.structs import replace
 
+from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.election.entries import ClusterOpened, GraceEnded, SubtotalCommitted
 from ruvera.node.evidence.copies import read_evidence
 from ruvera.protocol.evidence import encode_evidence, verify_evidence
@@ -52,11 +53,13 @@ def wait_for_receipts_or_deposits(
 
 
 def check_grace(election: SimulatedElection) -> float:
-    """Check that the grace was not cut short and that no cluster opened later. Return its end."""
+    """Check that the grace was not cut short and that no ballot entered later. Return its end."""
     entries = [item[:2] for item in election.ledger.entries if item[2].is_accepted]
     end_index = next(i for i, (_, entry) in enumerate(entries) if isinstance(entry, GraceEnded))
     if any(isinstance(entry, ClusterOpened) for _, entry in entries[end_index:]):
         raise ViolationError("grace", "a cluster was opened after GraceEnded")
+    if any(isinstance(entry, DepositsRecorded) for _, entry in entries[end_index:]):
+        raise ViolationError("grace", "a deposit was recorded after GraceEnded")
     end_s = entries[end_index][0]
     min_duration_s = election.manifest.grace_s / MAX_CLOCK_RATE - MAX_CLOCK_ERROR_S
     if end_s - election.close_s < min_duration_s:

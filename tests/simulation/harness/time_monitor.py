@@ -3,12 +3,13 @@
 from collections import Counter
 from dataclasses import dataclass, field
 from itertools import pairwise
-from math import isclose
+from math import inf, isclose
 from weakref import WeakKeyDictionary
 
-from ruvera.election.entries import VotingTicked
+from ruvera.election.entries import GraceEnded, VotingTicked
 from ruvera.ledger.state import Phase
 from ruvera.node.lifecycle.ticker import MAX_TICK_DELAY_S
+from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.violations import ViolationError
 
 SAMPLE_INTERVAL_S = 0.25
@@ -140,7 +141,7 @@ class TimeMonitor:
             live_processes.append(process)
             if node.clock.get_uncertainty_s():
                 process.unknown_times_s.add(time_s)
-            if not node.clock.has_grace_expired():
+            if not node.clock.has_grace_expired() and not self._is_admission_void(time_s, state):
                 self._last_admission_s = time_s
             if time_s > state.closes_at_s and world.now_s - process.down_at_s > MAX_CORRECTION_S:
                 scope = state.closes_at_s, state.recovery_digest
@@ -155,6 +156,14 @@ class TimeMonitor:
                 if is_late and not node.clock.has_grace_expired():
                     self._late_servers.add(host.index)
         self._samples.append((time_s, live_processes))
+
+    def _is_admission_void(self, time_s, state):
+        """Return whether `state` lags behind a committed GraceEnded, which no ballot may follow."""
+        election = self._election
+        is_recovering = any(item.end_s == inf for item in election.ledger.recoveries)
+        if time_s < state.closes_at_s or is_recovering:
+            return False
+        return bool(list_entries(election, GraceEnded))
 
     def _count_backlogs(self):
         """Count the malicious servers, and the honest ones with a backlog. No report is read."""
