@@ -1,5 +1,7 @@
 """Initialization, replay, and the detection of an unusable data directory."""
 
+from itertools import count, pairwise, takewhile
+
 import pytest
 
 from ruvera.consensus import store
@@ -75,3 +77,18 @@ def test_unknown_storage_version_is_refused(cluster, monkeypatch):
     monkeypatch.setattr(store, "STORE_VERSION", 2)
     with pytest.raises(LedgerError, match="storage version 1; expected 2"):
         restart_server(cluster)
+
+
+def test_servers_store_their_checkpoints_in_different_rounds(monkeypatch):
+    monkeypatch.setattr("ruvera.consensus.log.CHECKPOINT_INTERVAL_ENTRIES", 20)
+    cluster = start_cluster(4)
+    for _ in range(70):
+        cluster.commit_payloads(1)
+    later_sizes = []
+    for host in cluster.hosts:
+        stored = map(LedgerStore(host.disk).read_checkpoint, count())
+        sizes = [checkpoint.size for checkpoint in takewhile(bool, stored)]
+        assert len(sizes) >= 3
+        assert max(end - start for start, end in pairwise([0, *sizes])) <= 20
+        later_sizes += sizes[1:]
+    assert len(set(later_sizes)) == len(later_sizes)

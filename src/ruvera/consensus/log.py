@@ -343,7 +343,9 @@ class Log:
             )
         self.checkpoint, self.committed_size = checkpoint, checkpoint.size
         sizes = self._stored_checkpoint_sizes
-        if checkpoint.size >= (sizes[-1] if sizes else 0) + CHECKPOINT_INTERVAL_ENTRIES:
+        interval = CHECKPOINT_INTERVAL_ENTRIES
+        # This row makes its transaction a compaction.
+        if checkpoint.size >= (self._compute_next_size(sizes[-1], interval) if sizes else interval):
             self._store.write_checkpoint(len(sizes), checkpoint)
             sizes.append(checkpoint.size)
         return True
@@ -363,10 +365,17 @@ class Log:
         return True
 
     def _compute_next_snapshot_size(self) -> int:
-        """Each server has its own offset, so that no quorum writes snapshots at the same time."""
-        interval = SNAPSHOT_INTERVAL_ENTRIES
+        # The first snapshot follows at least one interval.
+        min_size = max(self._snapshot_size, SNAPSHOT_INTERVAL_ENTRIES - 1)
+        return self._compute_next_size(min_size, SNAPSHOT_INTERVAL_ENTRIES)
+
+    def _compute_next_size(self, size: int, interval: int) -> int:
+        """Return the first of this server's sizes after `size`, which are `interval` apart.
+
+        Each server has its own offset, so that no round waits for the slow writes of a quorum.
+        """
         offset = interval * self._server_index // self._manifest.server_count
-        return offset + interval * (max(self._snapshot_size - offset, 0) // interval + 1)
+        return offset + interval * ((size - offset) // interval + 1)
 
     def _restore_snapshot(self) -> int:
         """Return how many entries the state machine has restored from the stored snapshot."""
