@@ -1,0 +1,54 @@
+# The last review of 0.6.0
+
+A model that wrote none of the code looked for lost receipts, wrong counts, leaked ballots, uncounted timely members and broken promises, against `f` malicious servers and any device.
+It continues [the review of the speed changes](speed-changes-0.6.md), and is no expert audit. Nobody else has reviewed its own fixes.
+
+It found no lost receipt, wrong count or leaked ballot.
+
+## Findings
+
+| ID | Finding | State | Test |
+| --- | --- | --- | --- |
+| [K465](../bugs/k465-false-queue-and-slow-clock.md) | A device with a slow clock waited for 200 s in a false queue, and its timely member was not counted. | Fixed in both devices, at the cost of more handshakes in a long overload. | `test_lying_gateway.py` |
+| K466 | A false queue tripled its timeout by a referral to an accomplice. | Fixed in both devices. | The same |
+| [K467](../bugs/k467-flood-through-relays.md) | One follower could fill the leader's queue through relays or batchers. No honest entry committed for 25 s, and the honest leader was deposed. | Fixed. | `test_censorship.py` |
+| K468 | Since 3891b161 the ledger can refuse a restoration, and its trustee then refuses the next set. With one other trustee lost, 0 of 15 deposits are counted, where 12 were. | A [stated limit](../decisions/restoration-and-the-reserve.md). Without that loss, 15 are counted instead of 12. | `test_dropped_sets.py` |
+
+## Read without a finding
+
+Up to 99b79f23:
+
+| Change | Why it holds |
+| --- | --- |
+| The reserve's hysteresis | It only delays a set, while clusters are open and for at most the turnover age. No ledger rule changed. |
+| The postponed fallback | It ends 6 s before the closing time, and applies only after a frame of the cast's own cluster. |
+| Batchers, pacing, the first leader's region | A batcher forwards only to the term's owner, so no message loops. The submitter still watches its entry. No condition of a vote changed. |
+| The grace's pause | A load report is never routed, so no server can forge or replay another's. It expires, and a stopped server counts against the pause. |
+| The batch application | Each entry is still judged alone. A batch ends before any other entry, and the absent voters' count excludes duplicates. |
+| The page against the Python device | The device, status tracker, depositor, claims and clock have the same rules. Every hashed integer comes from a bounded schema, and no cached key's bytes are overwritten. A parse error inside the tagged schema is still a VerificationError. |
+| The start-up mode | `is_member` never returns to false, and a fresh nonce is in no replayed log, so no peer can cause an invalid transition. |
+| K287 to K290 | The digest covers every byte that a withdrawn key can vary. A cluster with a set's ID is aborted by its age, and each reader of its end prefers the set. The reserve's rule covers the last sets. |
+| K299, K300 | The first excuses only a commit in the 8 s before the complaint. The second only keeps a leader whose peers may be as slow. |
+
+Later commits:
+
+| Change | Why it holds |
+| --- | --- |
+| The refused restoration (3891b161) | Checks are cleared at a recovery, and an `exclusive` one is final. So `t` of them exclude a released set, and too few `unusable` ones remain to delete the deposit. |
+| Storage and timers (1dbe7e4c, 4a99fe13) | Callbacks still follow the sync. Each cache's key has all its inputs, which are immutable or counted. |
+| Erasure before the rejoin (49b3dcce) | No recovery reverses a result or a cancellation. |
+| Closed connections (657794c8) | A server can close only its own. No read barrier depends on the lease, and a resumed surge still needs `f + 1` checks. |
+| A successor's stored evidence (d6bc4492) | It verifies the completion, the reservation and the members' current keys. The speculative state only selects reassignments, which the ledger judges. |
+| The shared shortfall (f0847923) | It does not apply under ten exclusive deposits, or from 10 s before the closing time. |
+| Slow devices' rosters, fetch sources, overdue trustees | They change only an order or a status. |
+
+## Remarks without a test
+
+- Openings count toward 80,000 casts a minute even if they reserve nobody. At the planned peak, two malicious coordinators can thus postpone fallbacks to 6 s for a few seconds.
+- A follower without a relay retries a batcher's dropped entry only after 5 s, and does not avoid that batcher. That needs a region of under four followers in a surge.
+- The reserve's size omits the fallbacks that gateways hold in memory. If over 500 of their members leave and nobody votes afterwards, the reserve may be too small for all.
+
+## Not read
+
+The page's views, mail, the simulator, the benchmarks, the fixtures' generator, the fuzz targets, and most of the manual. Of the start-up package, only the mode's uses were read.
+The review ran no browser, no real server process, no model checker and no random seeds.
