@@ -13,6 +13,7 @@ It found no lost receipt, wrong count or leaked ballot.
 | K466 | A false queue tripled its timeout by a referral to an accomplice. | Fixed in both devices. | The same |
 | [K467](../bugs/k467-flood-through-relays.md) | One follower could fill the leader's queue through relays or batchers. No honest entry committed for 25 s, and the honest leader was deposed. | Fixed. | `test_censorship.py` |
 | K468 | Since 3891b161 the ledger can refuse a restoration, and its trustee then refuses the next set. With one other trustee lost, 0 of 15 deposits are counted, where 12 were. | A [stated limit](../decisions/restoration-and-the-reserve.md). Without that loss, 15 are counted instead of 12. | `test_dropped_sets.py` |
+| [K469](../bugs/k469-held-fallbacks-and-the-reserve.md) | The reserve's size omits the fallbacks that congested gateways hold. Of 600 members whose queue outlasted the grace, 100 had a deposit's proof and were not counted. | **Open.** | An expected failure in `test_deposit_backlog.py` |
 
 ## Read without a finding
 
@@ -27,7 +28,7 @@ Up to 99b79f23:
 | The batch application | Each entry is still judged alone. A batch ends before any other entry, and the absent voters' count excludes duplicates. |
 | The page against the Python device | The device, status tracker, depositor, claims and clock have the same rules. Every hashed integer comes from a bounded schema, and no cached key's bytes are overwritten. A parse error inside the tagged schema is still a VerificationError. |
 | The start-up mode | `is_member` never returns to false, and a fresh nonce is in no replayed log, so no peer can cause an invalid transition. |
-| K287 to K290 | The digest covers every byte that a withdrawn key can vary. A cluster with a set's ID is aborted by its age, and each reader of its end prefers the set. The reserve's rule covers the last sets. |
+| K287 to K290 | The digest covers every byte that a withdrawn key can vary. A cluster with a set's ID is aborted by its age, and each reader of its end prefers the set. Attesters and gateways test the reserve before a seat, but see K469. |
 | K299, K300 | The first excuses only a commit in the 8 s before the complaint. The second only keeps a leader whose peers may be as slow. |
 
 Later commits:
@@ -40,13 +41,14 @@ Later commits:
 | Closed connections (657794c8) | A server can close only its own. No read barrier depends on the lease, and a resumed surge still needs `f + 1` checks. |
 | A successor's stored evidence (d6bc4492) | It verifies the completion, the reservation and the members' current keys. The speculative state only selects reassignments, which the ledger judges. |
 | The shared shortfall (f0847923) | It does not apply under ten exclusive deposits, or from 10 s before the closing time. |
+| Window tables, huge pages (b505dc24, 37830b6d) | The digits of `s - 0x01…01`, each plus one, sum to `s`. Every pointer's owner lives until the call ends, and the addresses are published last. |
+| The header cache (c08225b6) | Its key is the whole header and the voter's key, which each caller still looks up. |
 | Slow devices' rosters, fetch sources, overdue trustees | They change only an order or a status. |
 
 ## Remarks without a test
 
 - Openings count toward 80,000 casts a minute even if they reserve nobody. At the planned peak, two malicious coordinators can thus postpone fallbacks to 6 s for a few seconds.
 - A follower without a relay retries a batcher's dropped entry only after 5 s, and does not avoid that batcher. That needs a region of under four followers in a surge.
-- The reserve's size omits the fallbacks that gateways hold in memory. If over 500 of their members leave and nobody votes afterwards, the reserve may be too small for all.
 
 ## Not read
 

@@ -5,6 +5,7 @@ from collections import defaultdict
 import pytest
 
 from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.election.limits import compute_max_deposits_per_kind
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.recorder import MAX_BATCH_COUNT, MAX_OPEN_BATCH_COUNT
@@ -179,6 +180,29 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
     assert count_recorded_fallbacks(election) == (0 if stays_congested else 20)
     assert not finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + 20
+
+
+class UncountedDepositsError(Exception):
+    """The result lacks the ballots of members who had the proof of a deposit."""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UncountedDepositsError, reason="K469: the reserve omits held fallbacks"
+)
+@pytest.mark.usefixtures("full_reserve")
+def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted(
+    election, monkeypatch
+):
+    max_count = compute_max_deposits_per_kind(election.manifest)
+    limit_capacity(election, monkeypatch, 0)
+    devices = election.add_devices(max_count + 20, spread_s=5, rtt_ms=70.0)
+    election.world.run_for(12)
+    election.schedule_close(1)
+    election.wait_until(lambda: election.get_state().counts, 120, "result")
+    assert all(device.deposit_s for device in devices)
+    if election.get_state().ballot_count == RESERVE_SIZE + max_count:
+        raise UncountedDepositsError
+    assert election.get_state().ballot_count == RESERVE_SIZE + len(devices)
 
 
 @pytest.mark.usefixtures("full_reserve")
