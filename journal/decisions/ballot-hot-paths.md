@@ -41,9 +41,13 @@ A ballot makes about 3,000 Python calls. By `perf`, the interpreter has 46%, the
 | --- | --- |
 | A busy server's heap is collapsed into huge pages | Pairs: 4.4% and 4.2% with the collapse before the window; 2.1, 3.1 and 4.1% with a timer, which also collapsed inside it. |
 | Window tables are aligned and in huge pages, and one long integer yields their pointers; a fold of one point is only a multiplication | Cold: a yes/no proof from 602, 644 and 619 µs to 544, 579 and 566; a reference proof from 5.35, 5.57 and 5.44 ms to 4.80, 4.99 and 4.89. **The pairs do not show it:** 1.3% less, 0.2% more and 2.1% more. |
-| A server verifies a join's signature once, whatever its roles; a voter without amendments needs no join ID to find the key | Not measured yet. |
+| A server verifies a join's signature once, whatever its roles; a voter without amendments needs no join ID to find the key | In virtual time on 8 servers at 40,000 a minute, 2.61 verifications of a header became 2.28. That is about 20 µs, and nothing for local clusters. We had expected 1.3 fewer. |
+
+All three together (035f6a93 against 94a569f2), in pairs with a trace of 59 s and its last 26 s as the window: 9.48, 9.92 and 10.14 ms a ballot became 9.03, 9.44 and 9.41.
+The windows' CPU time fell by **5.5, 6.1 and 5.9%**. We measured neither 8 servers at 40,000 a minute nor 200 servers.
 
 **Huge pages.** `MADV_COLLAPSE` moved 36 of 60 MB. The rest lies in Python's early arenas of 1 MB, between libraries. The first collapse took 110 ms for 12 pages, so a process makes it only after 5 s of CPU time.
+A heap of 350 MB took 4 s and grew by 2 MB, and the main thread's longest gaps were 15, 19 and 32 ms on a busy host.
 An earlier trial on the fleet showed no gain, but it also replaced Python's allocator by `malloc`. A system that always uses huge pages gains nothing, and the kernel refused them for the libraries' code.
 
 **The cache of signatures** has the whole header and the voter's key as its key, and holds only successes. Each caller still reads the key from its ledger, so neither an amendment nor a recovery can outdate an item.
@@ -66,7 +70,11 @@ An earlier trial on the fleet showed no gain, but it also replaced Python's allo
 
 One server at 11,000 a minute took 3.82 ms a ballot alone, and 2.23 ms in its main process with `--workers 3`: one run each, which allows 1.7 times the load. Of that process's 2.1 ms,
 the gateway has 0.65, the coordinator and lobby 0.5, the messages to workers and accepting 0.35, and the event loop 0.2. Signatures are 0.19 in all, and passing one job costs 0.12,
-so a job for each would gain nothing. **The target of 2.3 is still missed.**
+so a job for each would gain nothing.
+
+`worker_scaling.sh 18000` on 32 idle cores, before these changes (23366ee8), gave 248, 229 and 246 ballots a second on one core, 380, 299 and 309 on two, and 362 and 376 on four; one run had no window.
+The devices' processes were saturated too, and one one-core run exited with 1 although all promises held; its log was not kept.
+**That is 1.5 times, and misses the target of 2.3.** The main process took 2.6 to 2.75 ms against 4.0 to 4.3 alone, and would have to take 1.8. Only sessions and coordinators in the workers could do that.
 
 ## What stands in the way
 

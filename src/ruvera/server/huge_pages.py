@@ -18,7 +18,7 @@ from ruvera.daemon_thread import start_daemon_thread
 
 HUGE_PAGE_BYTES = 2**21
 CHECK_INTERVAL_S = 2.0
-# The first collapse takes up to 0.2 s, which the process saves within this much CPU time.
+# Collapsing a heap of 40 MB takes up to 0.2 s, which the process saves within this much CPU time.
 MIN_CPU_INTERVAL_S = 5.0
 # The process waits while the kernel copies a page that it needs, for up to 10 ms.
 PAGE_INTERVAL_S = 0.02
