@@ -5,6 +5,7 @@ import csv
 import json
 import os
 import signal
+import threading
 import time
 from collections import Counter
 from multiprocessing import get_context
@@ -13,11 +14,13 @@ from pathlib import Path
 import pytest
 
 from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.mail.delivery_log import DeliveryLog
 from ruvera.admin.mail.message import SAMPLE_CODE, encode_address
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import format_link, read_voter_index
 from ruvera.election.decision_entries import ElectionCancelled
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
+from tests.end_to_end.commands import wait_until
 from tests.support.amendments import sign_next_amendment
 from tests.support.decisions import REASON, create_approvals, create_request
 from tests.support.smtp_server import (
@@ -227,6 +230,29 @@ def test_a_killed_command_repeats_only_the_messages_in_flight(
     counts = Counter(server.list_recipients())
     assert sorted(counts) == list_addresses(range(90))
     assert 90 < counts.total() <= 90 + len(kill_counts) * connection_count
+
+
+def test_other_connections_send_during_a_commit_but_none_sends_twice(election, server, monkeypatch):
+    connection_count, execute_statement, message_counts = 4, DeliveryLog._execute_statement, []
+    is_committing = threading.Event()
+
+    async def delay_later_replies(_address):
+        if len(server.envelopes) > 1:
+            await asyncio.to_thread(is_committing.wait, 60)
+
+    def delay_first_commit(log, *arguments):
+        if not is_committing.is_set():
+            is_committing.set()
+            wait_until(lambda: len(log._pending_rows) == connection_count - 1, 60)
+            time.sleep(0.2)
+            message_counts.append(len(server.envelopes))
+        execute_statement(log, *arguments)
+
+    server.on_message = delay_later_replies
+    monkeypatch.setattr(DeliveryLog, "_execute_statement", delay_first_commit)
+    election.run_command(INVITE)
+    assert message_counts == [connection_count]
+    assert server.list_recipients() == list_addresses(range(12))
 
 
 def test_a_second_command_is_refused_while_the_first_runs(election, server):
