@@ -3,6 +3,7 @@ import { getItem, zipArrays } from "../arrays.ts";
 import { type Answers, isValidAnswer } from "../election/question.ts";
 import { questions, soleQuestion } from "../ui/question.tsx";
 import { translate } from "../ui/translation.ts";
+import { suspendPointerEvents } from "./double-tap.ts";
 import { GraceNotice } from "./grace-notice.tsx";
 import { getHeadingId, QuestionField } from "./question-field.tsx";
 import { PLURAL_SUFFIX, ReviewScreen } from "./review-screen.tsx";
@@ -54,6 +55,7 @@ export function BallotScreen({
           order.filter((option) => answer.includes(option)),
         )}
         onCast={() => {
+          suspendPointerEvents();
           onCast(answers);
         }}
         onChange={(questionIndex) => {
@@ -65,6 +67,7 @@ export function BallotScreen({
   }
   const submitAnswers = (event: Event) => {
     event.preventDefault();
+    suspendPointerEvents();
     const [questionIndex] = incompleteIndexes;
     setIsValidated(questionIndex !== undefined);
     if (questionIndex !== undefined) {

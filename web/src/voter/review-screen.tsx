@@ -3,11 +3,9 @@ import { getItem } from "../arrays.ts";
 import { Fact, Notice } from "../ui/layout.tsx";
 import { type LocalizedQuestion, questions, soleQuestion } from "../ui/question.tsx";
 import { translate } from "../ui/translation.ts";
+import { DOUBLE_TAP_INTERVAL_MS } from "./double-tap.ts";
 import { GraceNotice } from "./grace-notice.tsx";
 import { QuestionFact, Screen } from "./screen.tsx";
-
-// The default limit between the clicks of a double click on Windows and macOS. Phones allow less.
-const DOUBLE_TAP_INTERVAL_MS = 500;
 
 /** Selects the singular or the plural of the messages that name the member's choices. */
 export const PLURAL_SUFFIX = soleQuestion?.maxChoices === 1 ? "" : ".plural";

@@ -196,3 +196,29 @@ test("the second tap of a double tap cannot cast, even if the browser counts it 
   });
   expect(heading).toBe("Review your choice");
 });
+
+test("the second tap of a double tap reaches no control of the next screen", async () => {
+  const page = await openDevice(browser);
+  await overrideSiteData(page, { questions: [createQuestion({})] });
+  await page.goto(election.allocateVoter().link);
+  await page.getByRole("radio").first().check();
+  // Runs in the page, so that the interval does not depend on the machine's load.
+  const listTappableControls = () =>
+    page.evaluate(async () => {
+      document.querySelector<HTMLElement>(".primary")?.click();
+      await new Promise((resolve) => setTimeout(resolve));
+      const isTappable = (control: Element) => {
+        control.scrollIntoView({ block: "center" });
+        const { x, y, width, height } = control.getBoundingClientRect();
+        return control.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+      };
+      return [...document.querySelectorAll("a, button")]
+        .filter(isTappable)
+        .map((control) => control.textContent);
+    });
+  expect(await listTappableControls()).toEqual([]);
+  await page.getByRole("button", { name: "Cast my ballot" }).click({ trial: true });
+  expect(await listTappableControls()).toEqual([]);
+  await waitForHeading(page, "Your ballot is not saved yet");
+  await page.getByRole("link", { name: "Status" }).click({ trial: true });
+});
