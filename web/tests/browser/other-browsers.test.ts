@@ -1,8 +1,12 @@
 /** The built site over HTTPS in Firefox and WebKit. Outside CI, a missing browser is skipped. */
 
-import { afterAll, beforeAll, expect, test } from "vitest";
-import { QUESTION, startElection, type TestElection } from "../support/election.ts";
-import { OTHER_BROWSERS } from "../support/other-browsers.ts";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
+import { QUESTION, RESERVE_SIZE, startElection, type TestElection } from "../support/election.ts";
+import { clickElement, OTHER_BROWSERS, waitForText } from "../support/other-browsers.ts";
+
+const MOTION_COUNT = 13;
+// With the browser's deposit, these fill a set beside the reserve.
+const LATER_DEPOSIT_COUNT = 2 * RESERVE_SIZE;
 
 let election: TestElection;
 
@@ -17,35 +21,65 @@ test.for(OTHER_BROWSERS)(
     context.skip(!executablePath && !process.env.CI, `${name} is not installed`);
     if (!executablePath) throw new Error(`${name} is not installed`);
     const [tab, site] = await Promise.all([openTab(executablePath), election.publishSite()]);
-    const waitForText = (selector: string, text: string) =>
-      expect
-        .poll(() => tab.evaluate(`document.querySelector("${selector}")?.textContent`))
-        .toBe(text);
-    const clickElement = (selector: string) =>
-      tab.evaluate(`document.querySelector("${selector}").click()`);
     const voter = election.allocateVoter(site.url);
 
     await tab.goto(voter.link);
-    await waitForText("h1", QUESTION);
-    await clickElement(".option:last-of-type");
-    await clickElement(".primary");
-    await waitForText("h1", "Review your choice");
-    await clickElement(".primary");
-    await waitForText("[aria-current=step]", "Waiting for other voters");
+    await waitForText(tab, "h1", QUESTION);
+    await clickElement(tab, ".option:last-of-type");
+    await clickElement(tab, ".primary");
+    await waitForText(tab, "h1", "Review your choice");
+    await clickElement(tab, ".primary");
+    await waitForText(tab, "[aria-current=step]", "Waiting for other voters");
     await tab.reload();
-    await waitForText("[aria-current=step]", "Waiting for other voters");
+    await waitForText(tab, "[aria-current=step]", "Waiting for other voters");
     await election.castPythonBallots();
-    await waitForText("h1", "Is this your voting code?");
+    await waitForText(tab, "h1", "Is this your voting code?");
     await tab.evaluate(`document.querySelector("#suffix").value = "${voter.code.slice(-4)}"`);
-    await clickElement(".primary");
-    await waitForText("h1", "Your ballot is saved");
+    await clickElement(tab, ".primary");
+    await waitForText(tab, "h1", "Your ballot is saved");
     expect(await election.countBallots(voter.index)).toBe(1);
 
     await tab.goto(`${site.url}status.html`);
-    await waitForText("[role=status]", "Voting is open");
+    await waitForText(tab, "[role=status]", "Voting is open");
     await tab.evaluate("history.back()");
-    await waitForText("h1", "Enter your voting code");
+    await waitForText(tab, "h1", "Enter your voting code");
     await tab.goto(`${site.url}?utm_source=mail#code=${voter.code})`);
-    await waitForText("h1", "You have already voted");
+    await waitForText(tab, "h1", "You have already voted");
+  },
+);
+
+test.for(OTHER_BROWSERS)(
+  "a reference ballot that is deposited in $name is counted while the browser is frozen",
+  async ({ name, executablePath, openTab }, context) => {
+    context.skip(!executablePath && !process.env.CI, `${name} is not installed`);
+    if (!executablePath) throw new Error(`${name} is not installed`);
+    const meeting = await startElection({ ballotType: "reference", mode: "deposits" });
+    onTestFinished(meeting.stop);
+    const [tab, site] = await Promise.all([openTab(executablePath), meeting.publishSite()]);
+    const voter = meeting.allocateVoter(site.url);
+
+    await tab.goto(voter.link);
+    await waitForText(tab, "h1", "Your ballot");
+    for (let index = 0; index <= MOTION_COUNT; index++) {
+      await clickElement(tab, `[name=answer-${index}]`);
+    }
+    await clickElement(tab, ".primary");
+    await waitForText(tab, "h1", "Review your choices");
+    await clickElement(tab, ".primary");
+    await waitForText(tab, "h1", "Your ballot is deposited");
+    await tab.freezeDuring(async () => {
+      const indexes = Array.from(
+        { length: LATER_DEPOSIT_COUNT },
+        () => meeting.allocateVoter().index,
+      );
+      const answers = Array.from({ length: MOTION_COUNT + 1 }, () => [0]);
+      await meeting.callController("deposit_ballots", indexes, answers);
+      await expect.poll(() => meeting.countBallots(voter.index)).toBe(1);
+    });
+    await waitForText(tab, "h1", "Your ballot is saved");
+
+    const otherTab = await openTab(executablePath);
+    await otherTab.goto(voter.link);
+    await waitForText(otherTab, "h1", "You have already voted");
   },
 );
