@@ -3,14 +3,40 @@
 import { decode, encode } from "@msgpack/msgpack";
 import { base64 } from "@scure/base";
 import * as z from "zod/mini";
+import { $constructor, type $ZodTypeDef } from "zod/v4/core";
 import { VerificationError } from "./errors.ts";
 
 export type BytesSchema = z.ZodMiniType<Uint8Array>;
 
-export const Bytes = z.custom<Uint8Array>((value) => value instanceof Uint8Array);
-export const Bytes32 = Bytes.check(z.length(32));
-export const Signature = Bytes.check(z.length(64));
-export const Index = z.int().check(z.gte(0), z.lt(2 ** 31));
+interface GuardDefinition extends $ZodTypeDef {
+  isValid: (value: unknown) => boolean;
+}
+
+const MiniType: $constructor<z.ZodMiniType> = z.ZodMiniType;
+const Guard = $constructor<z.ZodMiniType, GuardDefinition>("Guard", (schema, definition) => {
+  MiniType.init(schema, definition);
+  schema._zod.parse = (payload) => {
+    if (!definition.isValid(payload.value))
+      payload.issues.push({ code: "custom", input: payload.value });
+    return payload;
+  };
+});
+
+/** Equals `z.custom`, but zod encodes a schema with checks in two passes, and this one has none. */
+function defineGuard<T>(isValid: GuardDefinition["isValid"]): z.ZodMiniType<T, T> {
+  return new Guard({ type: "custom", isValid }) as z.ZodMiniType<T, T>;
+}
+
+function defineFixedBytes(size: number) {
+  return defineGuard<Uint8Array>((value) => value instanceof Uint8Array && value.length === size);
+}
+
+export const Bytes = defineGuard<Uint8Array>((value) => value instanceof Uint8Array);
+export const Bytes32 = defineFixedBytes(32);
+export const Signature = defineFixedBytes(64);
+export const Index = defineGuard<number>(
+  (value) => typeof value === "number" && Number.isInteger(value) && value >= 0 && value < 2 ** 31,
+);
 export const Term = z.int().check(z.gte(0), z.lt(2 ** 53));
 export const Base64Bytes = z.codec(z.base64(), Bytes, {
   decode: (text) => base64.decode(text),
@@ -22,7 +48,7 @@ export function defineRecord<Shape extends Record<string, z.ZodMiniType>>(shape:
   type Value = { [Name in keyof Shape]: z.output<Shape[Name]> };
   const names = Object.keys(shape);
   const fields = z.tuple(Object.values(shape) as [z.ZodMiniType]);
-  const record = z.custom<Value>(
+  const record = defineGuard<Value>(
     (value) => value instanceof Object && names.every((name) => name in value),
   );
   const codec = z.codec(fields, record, {

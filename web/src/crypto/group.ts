@@ -13,6 +13,8 @@ export type Point = typeof Point.BASE;
 export const POINT_SIZE = 65;
 export const COMPRESSED_POINT_SIZE = 33;
 export const SCALAR_SIZE = 32;
+const WORD_SIZE = 8;
+const WORD_BITS = 64n;
 export const Scalar = Point.Fn;
 /** The cube root of 1 of `ruvera.crypto.group`. */
 export const ENDOMORPHISM_SCALAR =
@@ -66,7 +68,15 @@ export function encodePoints(points: readonly Point[]): Uint8Array {
 
 /** Returns each of `scalars`, reduced modulo the group order, as 32 big-endian bytes. */
 export function encodeScalars(scalars: readonly bigint[]): Uint8Array {
-  return concatBytes(...scalars.map((scalar) => Scalar.toBytes(Scalar.create(scalar))));
+  const view = new DataView(new ArrayBuffer(SCALAR_SIZE * scalars.length));
+  scalars.forEach((scalar, index) => {
+    let rest = Scalar.create(scalar);
+    for (let offset = SCALAR_SIZE - WORD_SIZE; offset >= 0; offset -= WORD_SIZE) {
+      view.setBigUint64(index * SCALAR_SIZE + offset, rest);
+      rest >>= WORD_BITS;
+    }
+  });
+  return new Uint8Array(view.buffer);
 }
 
 /** Returns exactly `count` reduced scalars from `data`, or throws VerificationError. */

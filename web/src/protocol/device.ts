@@ -51,7 +51,7 @@ import { createSeat, Member } from "./member.ts";
 import { hashRoster } from "./roster.ts";
 import { ServerClaims } from "./server-claims.ts";
 import { StatusTracker } from "./status-tracker.ts";
-import { warmUpCast } from "./warm-up.ts";
+import { WARM_UP_COUNT, warmUpCast } from "./warm-up.ts";
 import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
@@ -75,7 +75,7 @@ export class Device {
   readonly #tracker: StatusTracker;
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   #preparedJoin: PreparedJoin | null = null;
-  #isWarm = false;
+  #warmUpCount = 0;
   #responseTimeMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
@@ -231,8 +231,8 @@ export class Device {
       this.#preparedJoin = await prepareJoin(this.#election, this.credential.voterIndex);
     } else if (this.#election && !this.#depositor.prepared && !this.#state.deposit) {
       this.#depositor.prepareDeposit(this.#election);
-    } else if (this.#election && !this.#isWarm && !this.isActive) {
-      this.#isWarm = true;
+    } else if (this.#election && this.#warmUpCount < WARM_UP_COUNT && !this.isActive) {
+      this.#warmUpCount += 1;
       await warmUpCast(this.manifest);
     } else {
       return this.#election?.precomputeCoefficient() ?? false;

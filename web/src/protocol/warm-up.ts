@@ -10,7 +10,7 @@ import { decryptOnce, deriveSecret, encryptOnce } from "../crypto/channel.ts";
 import { BASE, decodePoints, decodeScalars, encodePoint, encodeScalars } from "../crypto/group.ts";
 import { importKeyPair } from "../crypto/key-pair.ts";
 import { computeShares, evaluateCommitments } from "../crypto/sharing.ts";
-import { getVerifyingKey } from "../crypto/signing.ts";
+import { getSigningKey, getVerifyingKey, signMessage, verifySignature } from "../crypto/signing.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { encodeMessage } from "../serialization.ts";
 import { computeMacs } from "./confirmation-macs.ts";
@@ -19,6 +19,8 @@ import { decodeServerFrame, encodeDeviceFrame, ServerFrame } from "./frames.ts";
 import { derivePairKeys } from "./pair-keys.ts";
 import { hashRoster } from "./roster.ts";
 
+/** A browser optimizes a function only after many calls. */
+export const WARM_UP_COUNT = 4;
 const SAMPLE_SIZE = 20;
 
 /** Imports the servers' keys, and runs the codecs and the arithmetic of a cast on a sample roster. */
@@ -48,7 +50,6 @@ export async function warmUpCast(manifest: Manifest): Promise<void> {
     grants: [],
     reserveProof: digest,
   };
-  decodeServerFrame(encodeMessage(ServerFrame, roster));
   const { cluster, joinIds } = hashRoster(manifest, roster);
   const { clusterId } = cluster;
   const seat: Seat = {
@@ -66,6 +67,18 @@ export async function warmUpCast(manifest: Manifest): Promise<void> {
   const attempt = { join: { header, ballot }, signingSeed: digest, encryptedSecrets: digest, seat };
   encodeDeviceState({ ...createDeviceState(digest, 0), attempt });
   encodeDeviceFrame({ tag: "confirm", clusterId, signature, macs: computeMacs(seat, positions) });
+  const signatures = positions.map((position) => ({ position, signature }));
+  const checkpoint = { term: 0, size: 0, root: digest, signatures: digest, kind: 0 };
+  const entry = { index: 0, payload: digest, verdict: digest, proof: digest, checkpoint };
+  const frames: ServerFrame[] = [
+    roster,
+    { tag: "proposal", clusterId, positions, shares: digest, commitments: digest },
+    { tag: "certificate", clusterId, positions, signatures, macs: digest, permits: digest },
+    { tag: "counted", receipt: { version: 0, manifest_digest: digest, voter_index: 0, entry } },
+  ];
+  for (const frame of frames) decodeServerFrame(encodeMessage(ServerFrame, frame));
+  const signingKey = await getSigningKey(digest);
+  await verifySignature(signingKey.publicKey, digest, await signMessage(signingKey, digest));
   const shares = computeShares([[1n], [2n]], SAMPLE_SIZE).flat();
   const exchangeKey = await importKeyPair("X25519", digest);
   const secret = await deriveSecret(exchangeKey, exchangeKey.publicKey);
