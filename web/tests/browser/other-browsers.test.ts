@@ -1,12 +1,14 @@
 /** The built site over HTTPS in Firefox and WebKit. Outside CI, a missing browser is skipped. */
 
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
-import { QUESTION, RESERVE_SIZE, startElection, type TestElection } from "../support/election.ts";
+import { QUESTION, startElection, type TestElection } from "../support/election.ts";
 import { clickElement, OTHER_BROWSERS, waitForText } from "../support/other-browsers.ts";
 
 const MOTION_COUNT = 13;
-// With the browser's deposit, these fill a set beside the reserve.
-const LATER_DEPOSIT_COUNT = 2 * RESERVE_SIZE;
+// With the browser's deposit, these fill one set after the close.
+const LATER_DEPOSIT_COUNT = 9;
+const DURATION_S = 45;
+const COUNT_TIMEOUT_MS = 120_000;
 
 let election: TestElection;
 
@@ -53,9 +55,15 @@ test.for(OTHER_BROWSERS)(
   async ({ name, executablePath, openTab }, context) => {
     context.skip(!executablePath && !process.env.CI, `${name} is not installed`);
     if (!executablePath) throw new Error(`${name} is not installed`);
-    const meeting = await startElection({ ballotType: "reference", mode: "deposits" });
+    // Browsers are slow to start, so they start before the election's clock does.
+    const [tab, otherTab] = [await openTab(executablePath), await openTab(executablePath)];
+    const meeting = await startElection({
+      ballotType: "reference",
+      mode: "deposits",
+      durationS: DURATION_S,
+    });
     onTestFinished(meeting.stop);
-    const [tab, site] = await Promise.all([openTab(executablePath), meeting.publishSite()]);
+    const site = await meeting.publishSite();
     const voter = meeting.allocateVoter(site.url);
 
     await tab.goto(voter.link);
@@ -74,11 +82,12 @@ test.for(OTHER_BROWSERS)(
       );
       const answers = Array.from({ length: MOTION_COUNT + 1 }, () => [0]);
       await meeting.callController("deposit_ballots", indexes, answers);
-      await expect.poll(() => meeting.countBallots(voter.index)).toBe(1);
+      await expect
+        .poll(() => meeting.countBallots(voter.index), { timeout: COUNT_TIMEOUT_MS })
+        .toBe(1);
     });
     await waitForText(tab, "h1", "Your ballot is saved");
 
-    const otherTab = await openTab(executablePath);
     await otherTab.goto(voter.link);
     await waitForText(otherTab, "h1", "You have already voted");
   },
