@@ -13,11 +13,13 @@ import {
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
-import { CLUSTER_SIZE, RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
+import { RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
 const PYTHON_VOTER_COUNT = 8;
 const COUNTED_ELECTION_DURATION_S = 60;
+// A lobby seats this many once its oldest ticket is 1 s old. Further voters could be left over.
+const MIN_ROSTER_SIZE = 12;
 const MOTION_COUNT = 13;
 const DEPOSITED = "Your ballot is deposited";
 const PENDING = "No receipt yet";
@@ -145,7 +147,7 @@ test("a member with a fallback deposit who stays is counted in a peer cluster", 
   const voter = election.allocateVoter();
   await depositChoice(page, voter.link);
   expect(await readStoredStates(page)).toMatchObject([{ is_exclusive: false, deposit_count: 1 }]);
-  await election.castPythonBallots(CLUSTER_SIZE - 1);
+  await election.castPythonBallots(MIN_ROSTER_SIZE - 1);
   await waitForHeading(page, "Your ballot is saved");
   expect(await election.countBallots(voter.index)).toBe(1);
 });
