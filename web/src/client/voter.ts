@@ -135,8 +135,8 @@ export class VoterClient {
 
   /** Durably stores the state of `step`, and returns `step`, or else one that sends no frame. */
   async persistStep<T extends Step>(step: T): Promise<T> {
-    if (!this.#store) throw new Error("the device state has not been loaded");
     if (step.state && !this.#hasStorageFailed) {
+      if (!this.#store) throw new Error("the device state has not been loaded");
       const startMs = performance.now();
       try {
         await this.#store.save(step.state);

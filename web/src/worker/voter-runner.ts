@@ -27,6 +27,8 @@ export class VoterRunner {
   readonly lock: TabLock;
   readonly #history: ExposureHistory;
   readonly #stopController = new AbortController();
+  /** Whether another tab has taken the lock since this tab's last cast. */
+  #wasSuperseded = false;
   /** The cast that the member confirmed last in this tab. Only its ballot is shown as "saved". */
   confirmedCastId: string | undefined;
 
@@ -44,6 +46,7 @@ export class VoterRunner {
   cast(answers: Answers, castId: string): Promise<SessionView | null> {
     const timeMs = performance.now();
     this.confirmedCastId = castId;
+    this.#wasSuperseded = false;
     return this.#runTask(timeMs, (options) =>
       this.client.cast(answers, options, { castId, timeMs }),
     );
@@ -126,6 +129,7 @@ export class VoterRunner {
       if (this.#stopController.signal.aborted) return { kind: "loading" };
       if (error instanceof LockTimeoutError) return noReceipt;
       if (!(error instanceof SupersededError)) throw error;
+      this.#wasSuperseded = true;
       return (await this.resume(null, startMs)) ?? noReceipt;
     } finally {
       wait.controller.abort();
@@ -146,10 +150,11 @@ export class VoterRunner {
       return data && decodeDeviceState(data).cast_at_s;
     };
     const castAtS = await readCastTimeS();
-    const delayMs = 1000 * (castAtS ?? -Infinity) + TAKEOVER_AGE_MS - Date.now();
-    // The holder of an older cast may be resolving it, and two tabs must not take turns forever.
-    if (delayMs <= 0) return;
-    await sleep(delayMs, signal);
+    if (castAtS === null) return;
+    const delayMs = 1000 * castAtS + TAKEOVER_AGE_MS - Date.now();
+    // The tab that took the lock is resolving that cast, and two tabs must not take turns forever.
+    if (delayMs <= 0 && this.#wasSuperseded) return;
+    await sleep(Math.max(delayMs, 0), signal);
     const isUnchanged = !signal.aborted && (await readCastTimeS()) === castAtS;
     if (isUnchanged) this.lock.takeOver();
   }

@@ -11,6 +11,7 @@ import {
   openDevice,
   prependWorkerSource,
   readStoredStates,
+  replaceStoredState,
   reviewChoice,
   trackConnections,
   waitForGateway,
@@ -101,45 +102,27 @@ test("a second tab takes over once the first tab has missed the cast's deadline"
   await waitForHeading(secondTab, "No receipt: please vote again");
 });
 
-/** Returns whether a tab that opens 292 s after the cast takes the lock before its wait ends. */
-async function checkLateTakeover(): Promise<boolean> {
-  const { page, voter } = await startCast();
-  await waitForPhase(page, "Waiting for other voters");
-  const [state] = (await readStoredStates(page)) as [{ cast_at_s: number }];
+test("K267: a tab that opens after the cast's deadline takes over, and is not taken over again", async () => {
+  const page = await openDevice(browser);
   const secondTab = await page.context().newPage();
-  // The wait of 285 s for the lock is shortened to 3 s.
-  await prependWorkerSource(
-    secondTab,
-    `Date.now = () => ${1000 * (state.cast_at_s + 292)};
-    AbortSignal.timeout = new Proxy(AbortSignal.timeout, {
-      apply: (create, owner, [timeoutMs]) => {
-        if (timeoutMs < 1e5) return create.call(owner, timeoutMs);
-        const signal = create.call(owner, 3000);
-        signal.onabort = () => setTimeout(() => (self.hasWaitEnded = true));
-        return signal;
-      },
-    });
+  const source = `self.takeoverCount = 0;
     navigator.locks.request = new Proxy(navigator.locks.request, {
       apply: (request, locks, args) => {
-        self.hasStolenLock ||= args[1].steal;
+        if (args[1].steal) takeoverCount += 1;
         return request.apply(locks, args);
       },
-    });`,
-  );
-  await secondTab.goto(voter.link);
-  const readFlag = async (name: string) =>
-    Boolean(await secondTab.workers()[0]?.evaluate<unknown>(`self.${name}`));
-  await expect.poll(() => readFlag("hasWaitEnded")).toBe(true);
-  return readFlag("hasStolenLock");
-}
-
-test.fails("K267: a tab that opens after the cast's deadline takes over", async () => {
-  // An error in the setup must not count as the expected failure.
-  const hasTakenOver = await checkLateTakeover().catch((error: unknown) => {
-    console.error(error);
-    return true;
-  });
-  expect(hasTakenOver).toBe(true);
+    });`;
+  await Promise.all([page, secondTab].map((tab) => prependWorkerSource(tab, source)));
+  const { link } = election.allocateVoter();
+  await joinLobby(page, link);
+  // Both tabs then read an expired cast, which the first one's own clock does not end.
+  const [state] = (await readStoredStates(page)) as [{ cast_at_s: number }];
+  await replaceStoredState(page, { ...state, cast_at_s: state.cast_at_s - 292 });
+  await secondTab.goto(link);
+  await waitForHeading(secondTab, "No receipt: please vote again");
+  await waitForHeading(page, "No receipt: please vote again");
+  const counts = [page, secondTab].map(async (tab) => tab.workers()[0]?.evaluate("takeoverCount"));
+  expect(await Promise.all(counts)).toEqual([0, 1]);
 });
 
 test("the ballot replaces the refusal of a cast from before the opening", async () => {

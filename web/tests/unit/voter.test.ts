@@ -135,6 +135,13 @@ test("casts on the connection that it opened ten minutes earlier, and stores not
   expect(listSentTags()).toEqual([["open", "hello"]]);
 });
 
+test("K481: gets a status before the state is loaded, as a tab without the lock does", async () => {
+  client = new VoterClient(new Lookup(manifest, new ServerRotation(manifest.servers)), credential);
+  expect(await client.open()).toMatchObject({ period: "open", receipt: null, refusal: null });
+  await expect(client.cast([[1]], options)).rejects.toThrow("has not been loaded");
+  expect(listSentTags()).toEqual([["open"]]);
+});
+
 test("resets the backoff once a gateway has admitted the cast to the lobby", async () => {
   const redirect = encode(["retry_after", 0, null]);
   getReply = (tag, index) => {
