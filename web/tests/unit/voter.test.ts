@@ -125,7 +125,15 @@ function listSentTags(): unknown[][] {
 
 test("casts on the connection that it opened ten minutes earlier, and stores nothing before", async () => {
   const save = await loadClient();
+  const prepareNextPart = vi.spyOn(client.device, "prepareNextPart");
   expect(await client.open()).toMatchObject({ period: "open", receipt: null, refusal: null });
+  // WebCrypto takes real time, during which the fake clock would otherwise pass a heartbeat's timeout.
+  await vi.waitFor(
+    () => {
+      expect(prepareNextPart).toHaveLastResolvedWith(false);
+    },
+    { interval: 1, timeout: 60_000 },
+  );
   for (let index = 0; index < 15; index++) {
     await vi.advanceTimersByTimeAsync(40_000);
     sockets[0]?.deliverFrame(encode(["waiting", 45_000, false, "idle", 1250]));
