@@ -5,7 +5,7 @@
 - **Fix.** The waiting tab takes the lock when the stored cast is 291 s old, as its button does, and looks up the outcome.
 - **Rejected.** A shorter wait would say "No receipt" without a look-up, and leave only seconds to press that button.
 - **Test.** "a second tab takes over once the first tab has missed the cast's deadline" in `web/tests/browser/recovery.test.ts` failed before.
-- **Open.** A tab that is opened after that deadline still waits up to 285 s, and offers the button. The test marked `test.fails` beside the one above shows it.
-  When that wait ends, the tab asks for a status without having loaded the state, and logs "the device state has not been loaded".
-  In 2 of 9 runs its heading was then "No receipt: something went wrong" instead of "No receipt: please vote again". That is a race, so no strict test shows it.
-  Our first test waited for the second heading, and hung in 3 of 12 runs. It now observes the lock.
+- **A tab that opened after that deadline** still waited up to 285 s, because two tabs must not take turns forever. It now takes the lock at once, unless it has
+  itself just lost it. The test named K267 beside the one above checks both tabs' outcomes, and that only one takes over. It failed before.
+- **K481.** A tab whose wait had ended asked for a status without having loaded the state, which `persistStep` refused even for a step without a state.
+  In 2 of 9 runs its heading was then "No receipt: something went wrong". Now only a write needs the store. The test named K481 is in `web/tests/unit/voter.test.ts`.

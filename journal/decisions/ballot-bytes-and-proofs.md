@@ -169,3 +169,31 @@ No frame was removed, so the count of packets falls only where the MTU splits a 
 without any bare acknowledgement: 3 for TCP, 2 for TLS, 2 for the upgrade with `Open` and `Welcome`, 9 frames and the close. The
 server must also acknowledge the deal, the confirmation and the release, whose answers take longer than the kernel's 40 ms. That
 leaves 5 of the target of 25 for the device's acknowledgements and all traffic between servers, which took about 13.
+
+## The floor of a device's frames in 0.6.0
+
+The targets are 16 KB for yes/no and 110 KB for the reference ballot. These are the bytes of each field in one cluster of `benchmarks.ballot_cost`, with 8 servers and a roll of 2,000,000.
+
+| Field | Yes/no, 20 | Yes/no, 24 | Reference, 20 | Reference, 24 |
+| --- | --- | --- | --- | --- |
+| Shares, dealt and received | 3,200 | 3,840 | 72,320 | 86,784 |
+| Roster: three keys, a digest and a signature for each member | 3,840 | 4,608 | 3,840 | 4,608 |
+| Roster: the roll's multiproof | 5,056 | 5,984 | 5,056 | 5,984 |
+| Coefficient commitments, dealt and received | 1,560 | 1,820 | 1,560 | 1,820 |
+| The join | 548 | 548 | 10,829 | 10,829 |
+| Confirmations, MACs and permits | 1,476 | 1,700 | 1,476 | 1,700 |
+| The release | 64 | 64 | 1,792 | 1,792 |
+| The receipt | 1,486 | 1,506 | 8,117 | 8,137 |
+| Welcome, nonce, reserve proof, the deal's signature, cluster IDs | 756 | 756 | 756 | 756 |
+| MessagePack, integers, and Hello's own digest and signature | 920 | 1,012 | 924 | 1,016 |
+| **All** | **18,906** | **21,838** | **106,670** | **123,426** |
+| Removable: the device's own roster row, share and MAC | 384 | 384 | 3,840 | 3,840 |
+| `C_0` of its deal, five cluster IDs, the receipt's manifest digest | 257 | 257 | 257 | 257 |
+| Half of each point, by compression | 864 | 992 | 7,392 | 7,520 |
+| Welcome's key and roll proof | 368 | 368 | 368 | 368 |
+| The whole row of MessagePack | 920 | 1,012 | 924 | 1,016 |
+| **Floor with all five removed** | **16,113** | **18,825** | **93,889** | **110,425** |
+
+The floor is optimistic, since some framing must stay. Even so, no encoding of this protocol meets the targets that are missed now. Coming near them would change five frames, the evidence
+and the ledger's subtotal, and cost the servers a square root for each point. We changed nothing. What would meet them has been rejected for other reasons: a roster without the roll's
+proof ([above](#the-roll-proof)), and [shares derived from pair secrets](vector-ballots.md#options-that-lost).

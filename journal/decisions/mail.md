@@ -45,13 +45,28 @@ Then, alternately on two cores at a load of 37, with 32 connections and 20,000 m
 Those changes were not timed separately. Before them, the profile had 11% in the commit, 15% in the row's checks, 10% in composing and 3% in the library's timers.
 Running aiosmtpd on uvloop gained nothing that exceeded the noise (826 against 743, and 780 against 810).
 
-The target of 1,000 a second is missed. aiosmtpd alone allows 1,040 to 1,180 there, so a second process of the command could gain little. Neither process filled its core:
-the fsync blocks the event loop, and was 9% of the last profile. A commit in a thread is the next step, and needs another lock than SQLite's exclusive mode.
+Those runs missed the target of 1,000 a second. aiosmtpd alone allows 1,040 to 1,180 there, so a second process of the command could gain little. Neither process filled its core:
+the fsync blocked the event loop, and was 9% of the last profile.
 
 Peak memory was 71 MiB for 20,000 members and 73 MiB for 100,000. With a TLS context for each of 64 connections it was 141 MiB.
 
 The limit is the four round trips of a message. A bare loop that sent one constant message over four connections reached 1,011 a second with aiosmtplib, 1,019 on
 uvloop, and 796 with `smtplib` in threads. aiosmtpd itself spent 0.84 ms on each, which allows about 1,200 a second.
+
+### Commits in a thread
+
+A thread now commits through a second SQLite connection, and a lock file replaces the exclusive mode. A connection still waits for its reply's commit, so a crash
+repeats no more than before. Each version alternated with the blocking one, with 32 connections on three cores of an AMD EPYC at a load of 20 to 110. The slow disk is a
+preloaded library that adds 5 ms to each fsync.
+
+| Version | Members | Messages/s (blocking) | With the slow disk (blocking) | CPU for each, ms (blocking) |
+| --- | --- | --- | --- | --- |
+| A commit as soon as the last one ends | 20,000 | 1,232, 1,333, 1,262, 1,182 (1,443, 1,418, 1,273, 1,311) | Not run | 0.75 to 0.82 (0.58 to 0.64) |
+| It waits for a third of the connections | 10,000 | 1,071, 1,310, 1,017 (1,174, 1,198, 1,167) | 942, 931, 914 (825, 889, 808) | 0.65 to 0.84 (0.61 to 0.72) |
+| **And has one statement for all rows** | 10,000 | 1,282, 1,279, 1,295 (1,409, 1,290, 1,263) | 1,072, 1,091, 1,036 (789, 881, 845) | 0.66 to 0.75 (0.58 to 0.74) |
+
+**Wrong guess.** On this machine's disk the thread gains nothing, and the blocking version met the target too: the limit there is the command's CPU. A thread with a
+statement for each row was even slower, probably because each statement hands over the GIL. The last version costs about 0.05 ms more, and is kept for its 27% on the slow disk.
 
 ## What failed
 
