@@ -87,3 +87,41 @@ So they cannot show a gain in CPU time. That commit also replaced the reserve ev
 - At 146,000 a minute a ballot took 67 packets and 138 KB on the servers, sent and received.
 
 **The third question.** With the shorter rounds and the fewer deposits, which rate holds a p99 of 5 s, and are the targets for a region's loss and for the reference ballot met?
+
+## After the shorter rounds
+
+Runs F, G and H were at 99b79f23, on a third set of machines (a median loop of 97 to 113 ms), with 35 device hosts. All three counts were exact.
+
+| Run F, casts a minute | 38,000 | 146,000 | 271,000 | 322,000 | 392,000 | 460,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Receipts a minute | 37,900 | 146,000 | 259,000 | 319,200 | 294,700 | 348,200 |
+| **Typical cast, s** (limit 0.42) | **1.14** | 1.61 | 2.05 | 2.68 | 7.29 | 15.0 |
+| 90%, s | 1.51 | 2.31 | 2.71 | 3.80 | 14.1 | 19.1 |
+| **Slowest 1%, s** | **1.96** | 3.05 | 4.08 | 9.69 | 58.4 | 75.6 |
+| The same without three saturated device hosts | | | 3.34 | 4.62 | 58.0 | 20.7 |
+| A typical cast waits for a roster, ms | 173 | 309 | 456 | 612 | 2,423 | 11,340 |
+| for all deals and the reservation's commit | 388 | 526 | 620 | 792 | 1,653 | 1,330 |
+| for all confirmations | 161 | 190 | 211 | 274 | 651 | 464 |
+| for all releases, the evidence and the commit | 417 | 581 | 754 | 994 | 2,493 | 1,737 |
+| The least busy 90% of servers: computing | 10% | 25% | 39% | 46% | 49% | 48% |
+| network | 10% | 16% | 20% | 22% | 26% | 25% |
+| disk | 0% | 0% | 0% | 0% | 0% | 0% |
+| waiting for their hosts | 1% | 1% | 3% | 6% | 11% | 9% |
+| waiting for devices and other servers | 79% | 57% | 39% | 26% | 13% | 17% |
+| Idle: the busiest 10%; the leader | 59%; 46% | 33%; 39% | 20%; 42% | 10%; 37% | 4%; 35% | 8%; 33% |
+| CPU for a ballot in the servers + outside them, ms | 35 + 34 | 22 + 14 | 18 + 9 | 17 + 9 | 20 + 11 | 16 + 9 |
+
+The trace was `40000:50 150000:30 270000:30 330000:30 400000:30 500000:20 40000:70`, seed 61006. 632 connected voters stayed uncounted, all on one device host that ran 83 s late.
+
+| p50; p99, s | Before the faults | In the 3 s before the region's kill | After it | While it catches up | Around the leader's kill |
+| --- | --- | --- | --- | --- | --- |
+| G: as B, seed 61007 | 1.58; 2.82 | 1.93; **8.38** | 2.29; 3.82 | 2.76; 4.97 | 2.01; **5.34** |
+| H: as E, seed 61008 | 1.82; **3.43** | 2.34; **5.63** | 2.24; 3.52 | 2.17; 3.42 | |
+
+- **The leader is no longer the limit.** It stays a third idle at any load. The capacity is about 320,000 a minute, where the busiest tenth of the machines run out of CPU.
+- In run G the slowest 1% of the casts before the kill took 43 s: every gateway had filled the reserve's shortfall by itself, and those members waited for a set.
+- Run H's machines needed 69 s to start, so its devices began 12 s late and in one burst. We report its casts from second 25 on.
+- These machines use about 50 ms a second without any traffic, so 15 of the 34 ms outside the servers at 38,000 a minute are no packets.
+
+**The fourth question.** On the released code, are the targets for a region's loss and for the reference ballot met, and does the highest good rate hold until 3,000,000 ballots are stored?
+Only 200 separate machines have the cores for either.
