@@ -14,6 +14,7 @@ from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.election.identity import save_identity
 from ruvera.election.receipt import Receipt
+from ruvera.node.lifecycle.clock import EXTENSION_WINDOW_S
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.process import ServerOptions, load_configuration, start_components
 from ruvera.server.storage import initialize_data_directory
@@ -108,16 +109,14 @@ class Deployment:
             await self.wait_for_status("/v1/election-key", index)
             await self.wait_for_status("/readyz", index)
 
-    async def cast_ballots(
-        self, choices: Sequence[int], region: int | None = None
-    ) -> list[Receipt]:
+    async def cast_ballots(self, choices: Sequence[int]) -> list[Receipt]:
         """Cast for the first members. Return the receipts of all but the last RESERVE_SIZE."""
         votes = list(zip(self.election.credentials, choices, strict=False))
         await asyncio.gather(
             *(deposit_ballot(self.manifest, *vote) for vote in votes[-RESERVE_SIZE:])
         )
         casts = (
-            VoterClient(self.manifest, None, item, MemoryStateStore(), region=region).cast(choice)
+            VoterClient(self.manifest, None, item, MemoryStateStore()).cast(choice)
             for item, choice in votes[:-RESERVE_SIZE]
         )
         receipts = [result.receipt for result in await asyncio.gather(*casts)]
@@ -156,8 +155,15 @@ class Deployment:
         async with self.session.request(method, self.build_url(path, index)) as response:
             return Response(response.status, dict(response.headers), await response.read())
 
-    async def wait_for_status(self, path: str, index: int = 0, status: int = 200) -> Response:
-        async with asyncio.timeout(TIMEOUT_S):
+    async def wait_for_result(self, index: int) -> Response:
+        """A step of the clocks can record a pause, after which the close awaits an extension."""
+        timeout_s = TIMEOUT_S + EXTENSION_WINDOW_S
+        return await self.wait_for_status("/v1/result", index, timeout_s=timeout_s)
+
+    async def wait_for_status(
+        self, path: str, index: int = 0, status: int = 200, timeout_s: float = TIMEOUT_S
+    ) -> Response:
+        async with asyncio.timeout(timeout_s):
             while True:
                 try:
                     if (response := await self.send_request(path, index)).status == status:

@@ -57,7 +57,7 @@ async def wait_for_results(deployment, monkeypatch):
     monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
     with deployment.run_trustees():
         indexes = range(deployment.manifest.server_count)
-        return [(await deployment.wait_for_status("/v1/result", i)).document for i in indexes]
+        return [(await deployment.wait_for_result(i)).document for i in indexes]
 
 
 @pytest.mark.parametrize("server_count", [3])

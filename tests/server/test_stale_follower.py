@@ -8,12 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.state_store import MemoryStateStore
+from ruvera.client.voter import VoterClient
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Append
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
-from ruvera.election.receipt import verify_receipt
+from ruvera.election.receipt import decode_receipt, verify_receipt
 from ruvera.server.loop_runtime import LoopRuntime
+from tests.end_to_end.deposits import DEPOSIT_TIMEOUT_S, RESERVE_SIZE, deposit_ballot
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.amendments import sign_next_amendment
 from tests.support.elections import OFFICER_KEY
@@ -48,6 +51,27 @@ async def withhold_commits(deployment, monkeypatch, follower):
     await wait_until(lambda: heartbeats)
 
 
+async def cast_until_stored(manifest, credential, region):
+    """Leave with a receipt or a deposit's proof.
+
+    The stale follower may be a device's gateway or the root lobby, and then no cluster forms.
+    """
+    may_leave = asyncio.Event()
+    client = VoterClient(
+        manifest,
+        None,
+        credential,
+        MemoryStateStore(),
+        region=region,
+        on_progress=lambda progress: progress.deposit_proof and may_leave.set(),
+    )
+    cast = asyncio.create_task(client.cast(0))
+    cast.add_done_callback(lambda _: may_leave.set())
+    await asyncio.wait_for(may_leave.wait(), DEPOSIT_TIMEOUT_S)
+    cast.cancel()
+    await asyncio.wait([cast])
+
+
 @pytest.mark.parametrize("server_count", [5])
 async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypatch):
     manifest, log = deployment.manifest, AmendmentLog(deployment.manifest)
@@ -75,11 +99,21 @@ async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypat
 
     revocation = msgspec.json.encode(sign_change(AmendmentKind.REVOKE))
     await commit_amendment(sign_change(AmendmentKind.REISSUE, OFFICER_KEY.public_key))
-    receipts = await deployment.cast_ballots([0] * BALLOT_COUNT, region=gateway)
+    credentials = deployment.election.credentials[:BALLOT_COUNT]
+    await asyncio.gather(
+        *(deposit_ballot(manifest, item, 0) for item in credentials[-RESERVE_SIZE:])
+    )
+    await asyncio.gather(
+        *(cast_until_stored(manifest, item, gateway) for item in credentials[:-RESERVE_SIZE])
+    )
     closes_at_s = manifest.closes_at_s
     monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
     with deployment.run_trustees():
-        await deployment.wait_for_status("/v1/result", gateway)
+        await deployment.wait_for_result(gateway)
+    receipts = [
+        decode_receipt((await deployment.wait_for_status(f"/v1/receipts/{index}", gateway)).body)
+        for index in range(BALLOT_COUNT)
+    ]
     async with asyncio.timeout(TIMEOUT_S):
         while (await fetch_status(follower))["period"] == "open":
             await asyncio.sleep(0.05)
