@@ -60,6 +60,24 @@ A machine uses about 50 ms a second without any packet. So at 40,000 a minute, *
 That is 0.8 and 0.9 ms a second, or by arithmetic about 2 ms a ballot. Neither was measured on 200 processes, where the clock's part should gain more.
 Neither changes a message or a timer: 15 simulated elections with faults and attacks had the same trace checksum before and after.
 
+### The tail of a surge
+
+`cluster_feed` with 200 servers and 350 clusters a second ran three times on 32 idle cores (80d1343a). The leader used 23 to 25% of a core (target 30), and a commit's p99 was 0.65, 0.82 and 0.84 s (target 0.6).
+
+A timeline of 40 servers at that rate showed no garbage collection, but **all servers compacted in the same round,** every 1.5 s. Each stored a checkpoint after 1,024 entries, and that row moves the log file into SQLite.
+Every fifth compaction also ran a WAL checkpoint, which took 80 to 155 ms on all servers at once. Each server now has its own offset, as for snapshots, so the spare signers can replace those that compact.
+
+Four alternating runs of 32 servers, on five cores that also ran tests. The endorsers' signature checks were off in both builds, since they alone would fill those cores.
+
+| Figure | Without | With |
+| --- | --- | --- |
+| A compaction's p90, ms | 69, 104, 34, 30 | 35, 24, 17, 17 |
+| Its p99, ms | 296, 164, 73, 68 | 89, 55, 29, 25 |
+| Commit p99, s | 1.26, 0.68, 0.93, 0.56 | 1.12, 0.97, 0.87, 0.49 |
+
+**These runs do not establish a gain in the commit's p99,** which followed the machine's load. Two earlier pairs with 40 servers were worse with the change: 0.70 and 0.71 s against 1.47 and 1.17.
+The WAL checkpoints of all servers still fall within about 1.5 s, which matters only if they share a disk.
+
 ## Tried or rejected
 
 | Option | Result |
