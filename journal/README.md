@@ -17,6 +17,7 @@ Models wrote every review here; none is an expert audit.
 - [Who may pause the grace for a backlog](decisions/backlog-pause.md)
 - [Fewer bytes and cheaper proofs for a ballot](decisions/ballot-bytes-and-proofs.md)
 - [The cost of a ballot outside consensus](decisions/ballot-cpu.md)
+- [A ballot's hot paths](decisions/ballot-hot-paths.md)
 - [Applying a round as a batch](decisions/batch-application.md)
 - [Batched openings, and each signature once](decisions/batched-openings.md)
 - [Readiness covers the browser certificate](decisions/browser-certificates.md)
@@ -110,6 +111,7 @@ Models wrote every review here; none is an expert audit.
 - [Report expiry, and 33 liveness failures](decisions/report-expiry.md)
 - [Hysteresis for the reserve, and fallbacks in a surge](decisions/reserve-hysteresis.md)
 - [When the root replaces the reserve](decisions/reserve-turnover.md)
+- [When a restored set may take the reserve (K310)](decisions/restoration-and-the-reserve.md)
 - [A dropped set is restored, and never summed anew](decisions/restored-sets.md)
 - [Roles on as few servers as the load needs](decisions/roles-on-few-servers.md)
 - [Voting codes and the roll import](decisions/roll-and-codes.md)
@@ -162,6 +164,7 @@ Models wrote every review here; none is an expert audit.
 - [Eight servers: 0.3.0 against 0.2.0 and the baseline](measurements/eight-server-comparison.md)
 - [Fault scenarios on real processes](measurements/fault-scenarios.md)
 - [Fleet runs of 0.3.0](measurements/fleet-runs.md)
+- [Where a follower's second goes](measurements/follower-second.md)
 - [Three missed latency targets: levers and floors](measurements/latency-floors.md)
 - [The lobby's remaining targets](measurements/lobby-targets.md)
 - [Figures on one machine](measurements/one-machine-figures.md)
@@ -185,10 +188,12 @@ Models wrote every review here; none is an expert audit.
 - [The independent check after the last fixes](reviews/final-independent-check.md)
 - [The independent check of the two-phase ledger](reviews/independent-check-0.4.md)
 - [Independent check of the promises](reviews/independent-check.md)
+- [The last review of 0.6.0](reviews/last-review-0.6.md)
 - [Leads and smaller observations about the clients and pages](reviews/leads-clients.md)
 - [Leads of the ledger](reviews/leads-ledger.md)
 - [Leads on the lobby](reviews/leads-lobby.md)
 - [Leads about the tools and the evidence](reviews/leads-tools.md)
+- [The manual against the product](reviews/manual-against-the-product.md)
 - [Review of the wait for mirrors](reviews/mirror-wait.md)
 - [Ninth review of release 0.4.0](reviews/ninth-review.md)
 - [Tests on real processes after the old lobby's deletion](reviews/old-lobby-process-tests.md)
@@ -197,6 +202,7 @@ Models wrote every review here; none is an expert audit.
 - [Outside check of the speed work of 0.6.0](reviews/outside-check-speed-0.6.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
+- [The reference ballot in real browsers](reviews/real-browsers-0.6.md)
 - [The last checks of 0.5.0](reviews/release-0.5-checks.md)
 - [Reviews of release 0.4.0](reviews/reviews-0.4.md)
 - [Review of rollback reports, mirrors, ticks and lost evidence](reviews/rollbacks-mirrors-and-ticks.md)

@@ -273,7 +273,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K264 | fixed by deposits | test_last_roster.py::test_exposed_voters_are_counted_although_few_others_follow | [k264-reported-companion](k264-reported-companion.md) |
 | K265 | cannot occur: the simulation's checks no longer have those excuses | none | [k265-checker-errors](k265-checker-errors.md) |
 | K266 | fixed in 7d30d63 | tests/consensus/test_slow_disk.py::test_new_leader_keeps_its_role_on_equally_slow_disks, and the next | [k266-equally-slow-disks](k266-equally-slow-disks.md) |
-| K267 | fixed in 7e7839d. open: a tab that opens after the cast is 291 s old waits up to 285 s (xfail), and may then say "something went wrong" | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
+| K267 | fixed: a tab that opened after the cast was 291 s old waited up to 285 s | web/tests/browser/recovery.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
 | K268 | fixed in 7e7839d | web/tests/browser/pages.test.ts | [k268-vote-again-after-the-close](k268-vote-again-after-the-close.md) |
 | K269 | fixed in 7e7839d | web/tests/browser/schedule.test.ts | [k269-end-of-the-first-grace](k269-end-of-the-first-grace.md) |
 | K270 | fixed: only an operator declares a loss | tests/node/test_evidence_repair.py; tests/server/test_http_api.py | [k270-timeout-as-lost-evidence](k270-timeout-as-lost-evidence.md), [lost-evidence](../decisions/lost-evidence.md) |
@@ -293,7 +293,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
 | K293 | fixed before any release: one unusable deposit cost the last set, and full sets exceeded evidence repair's limit | tests/ledger/test_set_restoration.py; tests/simulation/test_set_evidence_repair.py | [restored-sets](../decisions/restored-sets.md) |
-| K294 | fixed by the reserve proof, which does not expire: a gateway got only fallback deposits from its devices | test_fallback_requests.py; tests/protocol/test_depositor.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
+| K294 | open (xfail) once the reserve was spent, dropped or voided, and otherwise fixed by the reserve proof: a gateway got only fallback deposits from its devices | test_fallback_requests.py::test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
 | K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
 | K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
 | K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
@@ -309,7 +309,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K307 | fixed before any release: `grace_ballot_count` omitted sets | tests/ledger/test_closing_rules.py | [faults-on-the-new-storage](../reviews/faults-on-the-new-storage.md) |
 | K308 | fixed before any release: a tick proved a correct clock slow | test_clock_errors.py | [correct-clock-proved-slow](correct-clock-proved-slow.md) |
 | K309 | fixed: one gateway could stall a cast for a whole short grace, also by claiming a queue | test_malicious_servers.py; test_lying_gateway.py | [stalled-cast-outlasts-a-short-grace](stalled-cast-outlasts-a-short-grace.md) |
-| K310 | open (xfail) after `--without-trustees`, and otherwise fixed: a recovery dropped a set, whose restoration took the reserve | test_dropped_sets.py::test_later_fallback_depositors_are_counted_beside_a_restored_set; test_recovery_with_trustees.py | [recovery-waits-for-trustees](../decisions/recovery-waits-for-trustees.md) |
+| K310 | fixed for a set that was never released; a permanent limit after `--without-trustees`: a restored set took the reserve | test_dropped_sets.py; tests/ledger/test_restoration_reserve.py | [restoration-and-the-reserve](../decisions/restoration-and-the-reserve.md) |
 | K311 | fixed: a cold start waited 60 s for a mirror's offer | tests/trustee/test_interrupted_offer.py::test_offered_commit_is_adopted_without_the_mirror_if_the_log_has_its_entries | [k311-withdrawn-mirror-offer](k311-withdrawn-mirror-offer.md) |
 | K312 | fixed: members were exposed when a failed coordinator's roster had reached only them | test_server_scenarios.py | [changed-tests-0.6](../reviews/changed-tests-0.6.md) |
 | K360 | fixed before any release: one server could make a successor keep a roster with an invalid reserve proof | test_roster_copies.py | [speed-changes-0.6](../reviews/speed-changes-0.6.md) |
@@ -318,3 +318,19 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K363 | fixed before any release: a forged dissolve proof stopped mirrors and trustees | tests/trustee/test_verification_workers.py | [speed-changes-0.6](../reviews/speed-changes-0.6.md) |
 | K380 | fixed before any release: a listener's append during a replay built a speculative state without the next committed entry | tests/ledger/test_machine.py::test_append_by_a_batch_listener_during_a_replay_follows_all_entries | [batch-application](../decisions/batch-application.md) |
 | K390 | fixed: a peer's reset logged a harmless warning | tests/server/test_logs.py | |
+| K430 | fixed, in the harness: the postal officer entered yes/no counts for any ballot | test_campaign.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K431 | fixed: a server's status named all trustees as awaited while a deposit was fresh | test_awaited_trustees.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K432 | fixed: a restarted server that had the result but could not rejoin kept its deposits | test_share_erasure.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K433 | fixed, in the monitor: a server that had yet to apply the end of the grace counted as admitting after it | test_planted_time_bugs.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K450 | fixed: three messages named `ruvera trustee` instead of `ruvera trustee run` | test_deposit_servers.py; test_recovery_with_trustees.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
+| K451 | fixed: `cancel withdraw` read as if there had been no request | tests/admin/test_decision_commands.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
+| K465, K466 | fixed before any release: a false queue outlasted the grace, on a device with a slow clock or after a referral to an accomplice | tests/simulation/test_lying_gateway.py | [k465-false-queue-and-slow-clock](k465-false-queue-and-slow-clock.md) |
+| K467 | fixed: one follower could fill the leader's queue through relays or batchers, starve every entry and depose an honest leader | tests/consensus/test_censorship.py::test_flood_through_relays_starves_no_submission | [k467-flood-through-relays](k467-flood-through-relays.md) |
+| K468 | a limit: a trustee whose restoration was refused cannot replace a lost one | test_dropped_sets.py::test_limit_trustee_whose_restoration_was_refused_cannot_replace_a_stopped_one | [restoration-and-the-reserve](../decisions/restoration-and-the-reserve.md) |
+| K469 | open (xfail): the reserve omits the fallbacks that congested gateways hold | test_deposit_backlog.py::test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted | [k469-held-fallbacks-and-the-reserve](k469-held-fallbacks-and-the-reserve.md) |
+| K480 | fixed before any release: a double tap on the cast button could clear the page | web/tests/browser/many-questions.test.ts | [k480-double-tap-clears-the-page](k480-double-tap-clears-the-page.md) |
+| K481 | fixed: a tab that opened late could report an internal error | web/tests/unit/voter.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
+| K510 | fixed: every gateway filled the reserve's whole shortfall | test_reserve_hysteresis.py | [failover-waits](../decisions/failover-waits.md) |
+| K511 | fixed: a restarted region fetched the ledger from the leader | tests/consensus/test_fetch_sources.py | [failover-waits](../decisions/failover-waits.md) |
+| K512 | fixed: an adoption deposed a coordinator whose opening was uncommitted | test_standby.py | [failover-waits](../decisions/failover-waits.md) |
+| K513 | fixed: each slow device delayed another cluster | test_lobby_rules.py | [failover-waits](../decisions/failover-waits.md) |
