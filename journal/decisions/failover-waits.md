@@ -59,7 +59,7 @@ The election's model, for casts in the 3 s before the kill. Seeds 1 / 2 / 3 have
 
 **Seed 3 gained nothing.** Its gateways already queue before the kill, and its p90 is 4.8 s then.
 
-The simulation's crashes report no closed connection, so its tests still cover the timeouts. We ran seeds from 910,000 with a patch that reports one for each crash, and ten false ones.
+The simulation's crashes report no closed connection, so its tests still cover the timeouts. Seeds 910,000 to 910,053 passed with a patch that reports one for each crash, and ten false ones.
 
 ## Not kept, and wrong guesses
 
