@@ -68,6 +68,8 @@ preloaded library that adds 5 ms to each fsync.
 **Wrong guess.** On this machine's disk the thread gains nothing, and the blocking version met the target too: the limit there is the command's CPU. A thread with a
 statement for each row was even slower, probably because each statement hands over the GIL. The last version costs about 0.05 ms more, and is kept for its 27% on the slow disk.
 
+At a load of 14 to 17, one run each gave 1,535 a second in 71 MiB for 20,000 members, and 1,636 in 74 MiB for 200,000.
+
 ## What failed
 
 - On uvloop the command ignored SIGTERM, which the test of a killed command found. The first guess, handlers left by an earlier loop, was wrong.

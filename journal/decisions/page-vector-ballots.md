@@ -85,3 +85,24 @@ change are kept because the profile shows their work: `hashFields` fell from 9 t
 and no run had an idle machine. Unchanged code took 1.9 times as long in B as in A.
 
 What remains is flat. At 1x, WebCrypto takes 7 ms on the calling thread, schemas 7, hashing 3 and sealing 2.5.
+
+## Meeting the targets
+
+A profile at 1x had 5 ms in zod's encoding, mostly of the stored state, and for the reference ballot 2 ms in `encodeScalars`. zod encodes a schema that has checks in two passes, and every
+key and index had one. The variants alternated, each in a new profile, on three cores of an AMD EPYC at a load of 20 to 30. These are medians in ms after the click at 1x, and each row includes those above it.
+
+| Change | Yes/no, 25 runs | Yes/no, 13 runs | Reference, 13 runs |
+| --- | --- | --- | --- |
+| None | 30.1 | 37.4 | 34.6 |
+| Bytes, indexes and records validated by a schema without checks | 28.4 | 29.9 | 31.5 |
+| Scalars written as four 64-bit words | 28.2 | 28.1 | 29.7 |
+| The warm-up runs four times | 22.9 | 23.1 | 31.1 |
+| It also decodes a proposal, a certificate and a receipt, and signs and verifies | 19.4 | | |
+
+The fastest runs differ less: 20.4 and 16.8 ms in the first column's first and last row. At 4x, in 11 alternating runs, all changes took yes/no from **139 to 95 ms**, and the reference ballot from **147 to 129**.
+`npm run benchmark` then gave 92 and 138 ms. Both targets are met with 8 servers. The earlier 292 and 317 ms came from a machine with more load: the unchanged code took 147 here.
+The longer warm-up costs 15 to 40 ms at 1x while the member reads, in four parts between which a click is handled.
+
+**What failed.** Reaching zod's constructor as `z.core.$constructor` doubled the script's load time, from 58 to 111 ms. A direct import from `zod/v4/core` restored it.
+
+**Not built.** Encoding the state without validation would drop the check that what is stored can be read again. The reference ballot's largest remaining part is the commitment to its partial sum, 4 ms at 1x, which needs the shares.
