@@ -7,7 +7,7 @@ from coincurve import PublicKey
 from coincurve.utils import GROUP_ORDER_INT as ORDER
 from msgspec import msgpack
 
-from tests.independent.key_checks import (
+from tests.independent.curve import (
     BASE,
     decode_points,
     derive_generator,
@@ -128,21 +128,14 @@ def decode_draft(draft):
             return members, decode_points(commitments)[0]
 
 
-@cache
-def evaluate_evidence(layout, evidence):
-    """Return the violations of `evidence`, and the fields of the subtotal that it yields."""
-    draft, completion = msgpack.decode(evidence)
-    members, remainder_point = decode_draft(draft)
-    opening = decode_scalars(msgpack.decode(completion)[1])
-    violations, digests, pads, terms = [], {}, [], []
-    for header, (commitment, validity_proof, sealed_pad, pad_proof) in members:
-        voter_index, _, signing_key, *_ = header
-        context = hash_fields("ballot-context", layout.manifest_digest, voter_index, signing_key)
+def sum_ballots(layout, members, opening, remainder_point=None):
+    """Return the violations of the (index, context, ballot) triples, and the subtotal's points."""
+    opening, violations, pads, terms = decode_scalars(opening), [], [], []
+    for voter_index, context, (commitment, validity_proof, sealed_pad, pad_proof) in members:
         if not is_validity_proof_valid(layout, context, commitment, validity_proof):
             violations.append(f"the validity proof of voter {voter_index} is false")
         if not is_pad_proof_valid(layout, context, sealed_pad, pad_proof):
             violations.append(f"the pad proof of voter {voter_index} is false")
-        digests[voter_index] = hash_fields("commitment", commitment)[:16]
         ciphertexts, vector = split_pad(layout, sealed_pad)
         pads.append(ciphertexts)
         terms += [(1, PublicKey(commitment)), (-1, vector)]
@@ -154,9 +147,22 @@ def evaluate_evidence(layout, evidence):
         sum_products([(1, point), (scalar, derive_generator(1))])
         for point, scalar in zip(sums[1::2], opening, strict=False)
     ]
-    voter_indexes = list(digests)
-    packed_digests = b"".join(digests[index] for index in voter_indexes)
-    fields = [voter_indexes, packed_digests, encode_points(sums), hash_fields("draft", draft)]
+    return violations, sums
+
+
+@cache
+def evaluate_evidence(layout, evidence):
+    """Return the violations of `evidence`, and the fields of the subtotal that it yields."""
+    draft, completion = msgpack.decode(evidence)
+    joins, remainder_point = decode_draft(draft)
+    members = [
+        (index, hash_fields("ballot-context", layout.manifest_digest, index, signing_key), ballot)
+        for (index, _, signing_key, *_), ballot in joins
+    ]
+    violations, sums = sum_ballots(layout, members, msgpack.decode(completion)[1], remainder_point)
+    digests = {index: hash_fields("commitment", ballot[0])[:16] for index, _, ballot in members}
+    packed_digests = b"".join(digests.values())
+    fields = [list(digests), packed_digests, encode_points(sums), hash_fields("draft", draft)]
     return violations, fields
 
 

@@ -9,17 +9,30 @@ from msgspec.structs import replace
 
 from tests.independent.ballot_checks import check_ballots
 from tests.independent.cluster_checks import CLUSTER_CHECKS
-from tests.independent.key_checks import KEY_CHECKS
+from tests.independent.decision_checks import (
+    check_cancellation,
+    check_paper_ballots,
+    check_postal_marks,
+)
+from tests.independent.key_checks import (
+    KEY_CHECKS,
+    check_key_proofs,
+    check_trustee_key,
+    compute_closing_root,
+)
 from tests.independent.public_record import (
     MIN_SET_SIZE,
     POINT_SIZE,
     PublicRecord,
+    count_choices,
     decode_json_checkpoint,
     list_bodies,
 )
 from tests.independent.result_checks import check_outcomes
 from tests.independent.rollback_checks import check_rollback_reports
-from tests.independent.set_checks import SET_CHECKS
+from tests.independent.segment_checks import check_segments
+from tests.independent.selection_checks import check_selection
+from tests.independent.set_checks import SET_CHECKS, check_releases, check_sets
 from tests.independent.time_checks import TIME_CHECKS
 
 KEY_PROOF_SIZE = 64
@@ -157,7 +170,8 @@ def check_answers(history, record):
     counted_voters = {ballot.voter_index for ballot in record.ballots}
     counted_keys = {cast.public_key for cast in counted_casts}
     for cast in history.casts:
-        if cast.is_entitled and cast.reason not in ENTITLED_REASONS:
+        is_cancelled = cast.reason == "cancelled" and history.cancellation_reason is not None
+        if cast.is_entitled and cast.reason not in ENTITLED_REASONS and not is_cancelled:
             yield f"voter {cast.voter_index} has a current code, and got {cast.reason}"
         if (cast.reason == "closed" and cast.voter_index in counted_voters) or (
             cast.reason == "wrong_code" and cast.public_key in counted_keys
@@ -168,7 +182,7 @@ def check_answers(history, record):
         if cast.reason == "unfinished" or cast.ended_s - cast.cast_s > CAST_DEADLINE_S:
             yield f"voter {cast.voter_index} had no answer for {cast.ended_s - cast.cast_s:.0f} s"
     for cast in counted_casts:
-        if cast.reason not in NON_REFUSALS:
+        if cast.reason not in NON_REFUSALS and history.cancellation_reason is None:
             yield f"voter {cast.voter_index} got {cast.reason} for a counted ballot"
 
 
@@ -194,7 +208,7 @@ def check_result_secrecy(history, record):
 
 def check_one_total(history, record):
     """The ledger closes the root of all subtotals, and no server signs or decrypts another."""
-    root = record.compute_closing_root()
+    root = compute_closing_root(record)
     if [entry.fields[0] for entry in record.list_accepted("election_closed")] != [root]:
         yield "the ledger does not close exactly once, with the root of all subtotals"
     for server_index, stored in history.closing_records:
@@ -213,16 +227,13 @@ def check_tally(history, record):
     for ballot in (ballot for ballot, cast in casts.items() if cast is None):
         yield f"no device sent the stored ballot of voter {ballot.voter_index}"
     choices = [cast.choice for cast in casts.values() if cast]
-    expected_counts = [
-        [
-            sum(option in choice[index] for choice in choices)
-            for option in range(len(item["options"]))
-        ]
-        for index, item in enumerate(record.manifest["questions"])
-    ]
+    expected_counts = count_choices(record, choices + history.paper_choices)
     for response, body in list_bodies(history, "/v1/result"):
         counts = [question["counts"] for question in body["questions"]]
-        if (counts, body["ballot_count"]) != (expected_counts, len(casts)):
+        if (counts, body["ballot_count"]) != (
+            expected_counts,
+            len(casts) + len(history.paper_choices),
+        ):
             yield f"server {response.server_index}: {counts}, expected {expected_counts}"
         if body["counts"] != (counts[0] if len(counts) == 1 else None):
             yield f"server {response.server_index} has the top-level counts {body['counts']}"
@@ -346,7 +357,7 @@ def check_resumption(history, record):
             recovery = None
         elif recovery and entry.tag in TAGS_THAT_AWAIT_THE_OFFICER:
             yield f"entry {entry.index}, {entry.tag}, precedes the officer's resumption"
-        amendment_count += entry.tag == "amended"
+        amendment_count += entry.tag in ("amended", "postal_marked")
         has_grace_ended |= entry.tag == "grace_ended"
 
 
@@ -374,6 +385,16 @@ CHECKS = (
     *CLUSTER_CHECKS,
     *KEY_CHECKS,
     *SET_CHECKS,
+    check_selection,
+    check_segments,
+)
+# These judge options of an election, which the short scenario of the test suite does not use.
+OPTION_CHECKS = (check_postal_marks, check_paper_ballots, check_cancellation, check_trustee_key)
+CANCELLED_ELECTION_CHECKS = (
+    *(check_receipts, check_lookups, check_durability, check_exposure, check_subtotals),
+    *(check_answers, check_agreement, check_catch_up, check_recovery, check_resumption),
+    *(check_ballots, check_key_proofs, check_releases, check_sets, check_selection),
+    *(check_postal_marks, check_cancellation, *CLUSTER_CHECKS),
 )
 
 
@@ -428,4 +449,6 @@ def list_violations(history):
         earlier_history, history = split_at_recovery(history)
         arguments = (earlier_history, PublicRecord(earlier_history))
         violations += [(c.__name__, text) for c in DROPPED_LEDGER_CHECKS for text in c(*arguments)]
-    return violations + [(c.__name__, text) for c in CHECKS for text in c(history, record)]
+    is_cancelled = history.cancellation_reason is not None
+    checks = CANCELLED_ELECTION_CHECKS if is_cancelled else (*CHECKS, *OPTION_CHECKS)
+    return violations + [(c.__name__, text) for c in checks for text in c(history, record)]

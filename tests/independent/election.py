@@ -1,17 +1,19 @@
 """Runs one election on real processes under load, and records its History."""
 
 import asyncio
+import dataclasses
 import json
 import shutil
 import ssl
 import sys
 import time
 import traceback
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from contextlib import AsyncExitStack, suppress
 from random import Random
 
 import aiohttp
+from msgspec.structs import replace
 
 from ruvera.election.identity import save_identity
 from ruvera.simulator.processes import reserve_port
@@ -19,7 +21,7 @@ from ruvera.trustee.keys import save_trustee_keys
 from tests.independent.history import DiskSample, History, Response
 from tests.independent.servers import Mirror, Server, Trustee
 from tests.independent.voters import Voter, run_voter
-from tests.support.elections import HOST, create_test_election
+from tests.support.elections import HOST, OFFICER_KEY, create_test_election
 
 OPTION_COUNT = 3
 ROLL_SIZE = 3000
@@ -29,7 +31,8 @@ MAX_READING_S = 8
 POLL_INTERVAL_S = 0.25
 REQUEST_TIMEOUT_S = 3
 LEDGER_TIMEOUT_S = 10
-SCENARIO_TIMEOUT_S = 330
+# With more servers, each is polled less often, and their ledgers take longer to read.
+FULL_RATE_SERVER_COUNT = 17
 SAMPLED_DEAL_COUNT = 50
 LOST_EVIDENCE_EXIT_STATUS = 3
 
@@ -56,6 +59,7 @@ class Election:
         self.rng = Random(seed)
         self.duplicate_ports = {}
         self._clock_offset_s = 0
+        self._time_factor = max(1, scenario.server_count / FULL_RATE_SERVER_COUNT)
         self.load_start_s = round(time.time()) + scenario.startup_s
         self._resources = AsyncExitStack()
         self._voter_tasks, self._observer_tasks = [], []
@@ -70,7 +74,12 @@ class Election:
             grace_s=scenario.grace_s,
             questions=scenario.questions,
         )
+        if scenario.has_trustee_key:
+            manifest = replace(secrets.manifest, has_trustee_key=True)
+            secrets = dataclasses.replace(secrets, manifest=manifest)
         secrets.write(directory / "election")
+        officer_key = {"version": 1, "officer_seed": b64encode(OFFICER_KEY.seed).decode()}
+        (directory / "election-officer-key.json").write_text(json.dumps(officer_key))
         self.manifest = secrets.manifest
         self.credentials = secrets.credentials
         self.unused_credentials = list(secrets.credentials)
@@ -102,20 +111,23 @@ class Election:
             self._resources.push_async_callback(self.kill_all_servers)
             for process in (self.mirror, *self.trustees):
                 self._resources.push_async_callback(process.kill)
+            timeout_s = self.scenario.timeout_s
             try:
-                async with asyncio.timeout(SCENARIO_TIMEOUT_S), asyncio.TaskGroup() as self._tasks:
+                async with asyncio.timeout(timeout_s), asyncio.TaskGroup() as self._tasks:
                     await self._run_phases()
             except TimeoutError:
-                self.history.failures.append(f"unfinished after {SCENARIO_TIMEOUT_S} s")
+                self.history.failures.append(f"unfinished after {timeout_s} s")
             except ExceptionGroup:
                 self.history.failures.append(traceback.format_exc())
-            await asyncio.gather(*map(self.record_ledger, self._list_honest_servers()))
+            final_servers = self._list_honest_servers()
+            await asyncio.gather(*map(self.record_ledger, final_servers))
         self.history.closing_records = [
             (server.index, stored)
             for server in self.servers
             if server.index not in self.history.malicious_servers
             for stored in server.read_closing_records()
         ]
+        self.history.fragments = {server.index: server.read_fragments() for server in final_servers}
         self.history.files_with_shares = list_files_with_shares(self.history, self.directory)
         return self.history
 
@@ -209,15 +221,16 @@ class Election:
         await self._start_observed(duplicate)
         return duplicate
 
-    async def run_command(self, *arguments, expected_status=0):
+    async def run_command(self, *arguments, expected_status=0, input_text=""):
         """Run `ruvera` in `directory`, and return its output."""
         process = await asyncio.create_subprocess_exec(
             *(sys.executable, "-m", "ruvera", *arguments),
             cwd=self.directory,
+            stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.STDOUT,
         )
-        output = (await process.communicate())[0].decode()
+        output = (await process.communicate(input_text.encode()))[0].decode()
         self.expect_condition(
             process.returncode == expected_status,
             f"ruvera {arguments[0]} exited with {process.returncode}: {output}",
@@ -274,23 +287,28 @@ class Election:
             for path in paths:
                 await self.fetch_json(server, path)
                 is_starting = time.time() < server.process_start_s + 5
-                await asyncio.sleep(POLL_INTERVAL_S / (10 if is_starting else 1))
+                interval_s = POLL_INTERVAL_S / (10 if is_starting else 1)
+                await asyncio.sleep(interval_s * self._time_factor)
 
     async def _run_phases(self):
         await asyncio.gather(*(self.run_operator_command(item, "init") for item in self.servers))
         for server in self.servers:
             await self._start_observed(server)
+        if self.scenario.has_trustee_key:
+            await asyncio.gather(*map(self._prove_backup, self.trustees))
         await self.start_servers(self.trustees)
         if self.scenario.has_mirror:
             await self.mirror.start()
             await self.mirror.wait_for_status(reachable_server_count=len(self.servers))
         for server in self.servers:
             await self.wait_for_json(server, "/v1/election-key")
+        self.history.faults.append((time.time(), "every server has the election key"))
+        self.history.faults.append((self.load_start_s, "load starts"))
         self.schedule_load(0, self.scenario.load_s or self.scenario.close_s)
         await self.scenario.inject_faults(self)
         await asyncio.gather(*self._voter_tasks)
         for server in self._list_honest_servers():
-            await self.wait_for_json(server, "/v1/result")
+            await self._wait_for_outcome(server)
         for task in self._observer_tasks:
             task.cancel()
         export = ("export", "--election", "election", "--output", "record")
@@ -316,6 +334,18 @@ class Election:
         if self.scenario.has_mirror:
             await self._compare_mirror_record()
 
+    async def _prove_backup(self, trustee):
+        backup = shutil.copytree(trustee.key_directory, trustee.directory / "key-backup")
+        options = ("--election", "election", "--keys", trustee.key_directory, "--backup", backup)
+        await self.run_command("trustee", "prove-backup", *options)
+
+    async def _wait_for_outcome(self, server):
+        if self.scenario.is_cancelled:
+            while (await self.wait_for_json(server, "/v1/status"))["phase"] != "cancelled":
+                await asyncio.sleep(POLL_INTERVAL_S)
+        else:
+            await self.wait_for_json(server, "/v1/result")
+
     async def _compare_mirror_record(self):
         await self.mirror.wait_for_status(has_result=True, missing_evidence_count=0, problem=None)
         await self.mirror.kill()
@@ -333,7 +363,7 @@ class Election:
     async def record_ledger(self, server):
         rows, start = [], 0
         try:
-            async with asyncio.timeout(LEDGER_TIMEOUT_S):
+            async with asyncio.timeout(LEDGER_TIMEOUT_S * self._time_factor):
                 while start is not None:
                     page = await self.wait_for_json(server, f"/v1/ledger?start={start}&limit=1000")
                     for entry in page["entries"]:

@@ -71,6 +71,8 @@ class History(Struct):
     copies. `evidence` is the exported one, and `lost_evidence` has the cluster IDs without any.
     `dropped_ledger` is the ledger before a recovery from the older log rows in `restored_logs`.
     `earlier_live_times_s` are the times of that ledger's responses.
+    `fragments` has the fragment rows, by root, of each honest server that ran until the end.
+    `postal_voters` were reported as marked, and the officer entered the totals of `paper_choices`.
     """
 
     manifest_json: bytes
@@ -90,6 +92,10 @@ class History(Struct):
     dropped_ledger: list[tuple[bytes, bytes]] = []
     restored_logs: list[bytes] = []
     earlier_live_times_s: list[float] = []
+    fragments: dict[int, dict[bytes, bytes]] = {}
+    postal_voters: set[int] = set()
+    paper_choices: list[list[list[int]]] = []
+    cancellation_reason: str | None = None
     certificate: dict[str, Any] = {}
     verify_output: str = ""
     failures: list[str] = []

@@ -7,7 +7,6 @@ from hashlib import sha256
 from math import ceil
 from typing import NamedTuple
 
-from coincurve import PublicKey
 from msgspec import msgpack
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -24,10 +23,19 @@ class Entry(NamedTuple):
     index: int
     tag: str
     fields: list
-    is_accepted: bool
+    rejection: str | None
     is_dissolved: bool
     unreserved_voters: list
-    skipped_voters: set
+    conflicts: list
+    members_digest: bytes
+
+    @property
+    def is_accepted(self):
+        return self.rejection is None
+
+    @property
+    def skipped_voters(self):
+        return {item[0] for item in self.conflicts if item[1] != "reserved"}
 
 
 class Ballot(NamedTuple):
@@ -37,12 +45,10 @@ class Ballot(NamedTuple):
 
 
 def decode_entry(index, payload, verdict):
-    rejection, unreserved_voters, is_dissolved, conflicts, *_ = [*msgpack.decode(verdict), []]
-    skipped_voters = {item[0] for item in conflicts if item[1] != "reserved"}
+    rejection, unreserved_voters, is_dissolved, *optional_fields = msgpack.decode(verdict)
+    optional_fields += [[], b""][len(optional_fields) :]
     tag, *fields = [rejection] if rejection == "malformed" else msgpack.decode(payload[1:])
-    return Entry(
-        index, tag, fields, rejection is None, is_dissolved, unreserved_voters, skipped_voters
-    )
+    return Entry(index, tag, fields, rejection, is_dissolved, unreserved_voters, *optional_fields)
 
 
 def hash_fields(domain, *fields):
@@ -67,6 +73,17 @@ def list_bodies(history, path):
 
 def is_single_choice(question):
     return question["min_choices"] == question["max_choices"] == 1
+
+
+def count_choices(record, choices):
+    """Return each option's count in `choices`, for each question."""
+    return [
+        [
+            sum(option in choice[index] for choice in choices)
+            for option in range(len(item["options"]))
+        ]
+        for index, item in enumerate(record.manifest["questions"])
+    ]
 
 
 def decode_json_checkpoint(body):
@@ -104,8 +121,26 @@ class PublicRecord:
         ]
         self._roots = {}
 
-    def list_accepted(self, tag):
-        return [entry for entry in self.entries if entry.tag == tag and entry.is_accepted]
+    def list_accepted(self, *tags):
+        return [entry for entry in self.entries if entry.tag in tags and entry.is_accepted]
+
+    def list_marked_voters(self):
+        voters = set()
+        for entry in self.list_accepted("amended", "postal_marked"):
+            if entry.tag == "postal_marked":
+                voters.update(entry.fields[-1])
+            elif entry.fields[1] != "extend":
+                voters.discard(entry.fields[2])
+        return voters
+
+    def get_paper_entry(self):
+        return next(iter(self.list_accepted("paper_counted")), None)
+
+    def count_ballots(self):
+        """Return the number of online ballots and counted paper ballots."""
+        entry = self.get_paper_entry()
+        is_counted = entry and (self.ballots or entry.fields[2] >= MIN_SET_SIZE)
+        return len(self.ballots) + (entry.fields[2] if is_counted else 0)
 
     def list_subtotals(self):
         """Return the accepted subtotals of peer clusters, and those of sets."""
@@ -140,30 +175,25 @@ class PublicRecord:
     def get_election_key(self):
         return self.list_accepted("election_opened")[0].fields[0]
 
-    def compute_prefix_digest(self, size):
-        """Return the digest of the election key and the amendments among `rows[:size]`."""
+    def compute_amendments_digest(self, size):
         digest = self.manifest_digest
-        for entry in self.list_accepted("amended"):
+        for entry in self.list_accepted("amended", "postal_marked"):
             if entry.index < size:
                 digest = hash_fields("amendments", digest, self.rows[entry.index][0][1:])
-        return hash_fields("ledger-prefix", self.get_election_key(), digest)
+        return digest
 
-    def compute_total(self):
-        vectors = [entry.fields[0][3] for entry in self.list_accepted("subtotal_committed")]
-        return b"".join(
-            PublicKey.combine_keys(
-                [PublicKey(vector[start : start + POINT_SIZE]) for vector in vectors]
-            ).format(compressed=False)
-            for start in range(0, len(vectors[0]), POINT_SIZE)
-        )
+    def compute_prefix_digest(self, size):
+        """Return the digest of the election key and the amendments among `rows[:size]`."""
+        digest = self.compute_amendments_digest(size)
+        return hash_fields("ledger-prefix", self.get_election_key(), digest)
 
     def count_members(self):
         kinds = [entry.fields[1] for entry in self.list_accepted("amended")]
         return self.manifest["roll_size"] + kinds.count("add") - kinds.count("remove")
 
-    def compute_closing_root(self):
-        fields = (self.compute_total(), len(self.ballots), self.count_members())
-        return hash_fields("closing-root", self.get_election_key(), *fields)
+    def compute_decision_digest(self, entry):
+        unsigned_record = msgpack.encode([entry.tag, *entry.fields[:-1], b""])
+        return hash_fields("decision", self.manifest_digest, unsigned_record)
 
     def compute_recovery_digest(self, size):
         """Return the recovery digest of `rows[:size]`."""
@@ -179,6 +209,9 @@ class PublicRecord:
 
     def is_signed_by_officer(self, entry, domain):
         *fields, signature = entry.fields
+        if entry.tag == "postal_marked":
+            *fields, signature, voter_indexes = entry.fields
+            fields.append(msgpack.encode(voter_indexes))
         digest = hash_fields(domain, self.manifest_digest, *fields)
         return is_signature_valid(b64decode(self.manifest["officer_key"]), digest, signature)
 

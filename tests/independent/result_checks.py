@@ -7,7 +7,7 @@ from tests.independent.public_record import list_bodies
 
 
 def count_votes(question, counts, record):
-    rules, ballot_count = question["rules"], len(record.ballots)
+    rules, ballot_count = question["rules"], record.count_ballots()
     if rules["base"] != "votes":
         return record.count_members() if rules["base"] == "members" else ballot_count
     answer_count = sum(counts) if question["max_choices"] == 1 else ballot_count
@@ -18,7 +18,7 @@ def decide_question(question, counts, record):
     """Return the `decision`, the set of `winning_options` of a choice, and its `tied_options`."""
     rules = question["rules"]
     quorum_count = ceil(Fraction(*rules["quorum_fraction"] or (0, 1)) * record.count_members())
-    if len(record.ballots) < quorum_count:
+    if record.count_ballots() < quorum_count:
         return "no_quorum", set(), set()
     threshold = Fraction(*rules["required_fraction"] or (0, 1))
     threshold *= count_votes(question, counts, record)

@@ -12,9 +12,15 @@ import click
 from msgspec import msgpack
 
 from ruvera.server.admission import raise_descriptor_limit
-from tests.independent import rollback_scenarios, storage_scenarios  # noqa: F401 (they register)
+from tests.independent import (  # noqa: F401 (they register)
+    decision_scenarios,
+    large_scenarios,
+    rollback_scenarios,
+    storage_scenarios,
+)
 from tests.independent.checks import list_uncounted_voters, list_violations
 from tests.independent.election import Election
+from tests.independent.planted_faults import list_undetected_faults
 from tests.independent.public_record import PublicRecord
 from tests.independent.scenarios import SCENARIOS
 
@@ -36,7 +42,7 @@ def report_scenario(name, output_directory, seed):
     """Run one scenario, print its table row, and return whether it passed."""
     logging.disable(logging.WARNING)  # Clients log each invalid frame of a malicious server.
     history = record_scenario(name, output_directory / name, seed)
-    violations = list_violations(history)
+    violations = list_violations(history) or list_undetected_faults(history)
     lines = [f"{check}: {description}\n" for check, description in violations]
     (output_directory / name / "violations.txt").write_text("".join(lines))
     uncounted = (
@@ -56,8 +62,10 @@ def report_scenario(name, output_directory, seed):
 @click.option("--seed", default=0, help="Seed of the keys, arrivals and choices.")
 @click.option("--jobs", "job_count", default=len(SCENARIOS), help="Scenarios to run at once.")
 def main(patterns, output_directory, seed, job_count):
-    """Run the scenarios whose names match the glob PATTERNS, or all of them."""
-    names = [name for name in SCENARIOS if any(fnmatch(name, item) for item in patterns or ["*"])]
+    """Run the scenarios whose names match the glob PATTERNS, or all but those of 200 servers."""
+    names = [name for name in SCENARIOS if any(fnmatch(name, item) for item in patterns)]
+    if not patterns:
+        names = [name for name, item in SCENARIOS.items() if item.server_count < 200]
     if not names:
         raise click.UsageError(f"no scenario matches {patterns}")
     output_directory.mkdir(parents=True)

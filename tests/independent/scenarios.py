@@ -1,10 +1,8 @@
 """The fault scripts. Voters cast from 0 s until the close, by default at 60 s."""
 
 import asyncio
-import json
 import shutil
 import time
-from base64 import b64encode
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,7 +14,6 @@ from ruvera.election.credentials import generate_credential
 from ruvera.election.decision_rules import Rules, VoteBase
 from ruvera.election.question import Question
 from tests.support.amendments import sign_next_amendment
-from tests.support.elections import OFFICER_KEY
 
 SUPERSEDED_EXIT_STATUS = 3
 AMENDMENT_TIMEOUT_S = 60
@@ -52,6 +49,9 @@ class Scenario:
     attacker_index: int | None = None
     questions: tuple = ()
     has_mirror: bool = False
+    has_trustee_key: bool = False
+    is_cancelled: bool = False
+    timeout_s: int = 330
     server_settings: dict = field(default_factory=dict)
 
 
@@ -378,10 +378,7 @@ async def resume_voting(election, server):
     while not (await election.wait_for_json(server, "/v1/recovery"))["digest"]:
         await asyncio.sleep(0.1)
     await asyncio.sleep(OFFICER_DELAY_S)
-    seed = b64encode(OFFICER_KEY.seed).decode()
-    (election.directory / "key.json").write_text(json.dumps({"version": 1, "officer_seed": seed}))
-    options = ("--election", "election", "--officer-key", "key.json", "--yes")
-    await election.run_command("amend", "resume", *options)
+    await election.run_command("amend", "resume", "--election", "election", "--yes")
 
 
 @register_scenario(server_count=8)

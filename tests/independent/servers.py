@@ -14,6 +14,8 @@ import msgspec
 from ruvera.simulator.processes import kill_child, send_command, signal_child, start_child
 from tests.support.elections import HOST
 
+FRAGMENT_PREFIX = b"stored-fragment/1/"
+
 
 class Server:
     """A data directory and its current process. `settings` persist through a restart."""
@@ -115,6 +117,14 @@ class Server:
             {key[:32] for key in prefixes if key.endswith(suffix)} for suffix in (b"/1", b"/2")
         )
         return drafts & completions
+
+    def read_fragments(self):
+        """Map each segment's root to the value of its fragment row."""
+        rows = self._query_database("SELECT CAST(key || value AS BLOB) FROM evidence")
+        rows = [
+            row.removeprefix(FRAGMENT_PREFIX) for row in rows if row.startswith(FRAGMENT_PREFIX)
+        ]
+        return {row[:32]: row[32:] for row in rows}
 
     def read_closing_records(self):
         return [

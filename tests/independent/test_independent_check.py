@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.independent.checks import CHECKS, list_violations
 from tests.independent.election import list_files_with_shares
 from tests.independent.history import Frame, Response
+from tests.independent.planted_faults import generate_planted_faults, list_undetected_faults
 from tests.independent.public_record import CHECKPOINT_FIELDS, PublicRecord, list_bodies
 from tests.independent.run import record_scenario
 
@@ -218,7 +219,8 @@ def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_pa
     history = record_scenario("wipe_leader_and_kill_all", tmp_path, seed=0)
     assert list_violations(history) == []
 
-    tested_checks = set()
+    assert list_undetected_faults(history) == []
+    tested_checks = {f"check_{name}" for name, _, _ in generate_planted_faults(history)}
     for name, expected_text, corrupted_history in generate_corruptions(history):
         violations = list_violations(corrupted_history)
         texts = [text for check, text in violations if check == f"check_{name}"]
