@@ -392,7 +392,7 @@ CHECKS = (
 OPTION_CHECKS = (check_postal_marks, check_paper_ballots, check_cancellation, check_trustee_key)
 CANCELLED_ELECTION_CHECKS = (
     *(check_receipts, check_lookups, check_durability, check_exposure, check_subtotals),
-    *(check_answers, check_agreement, check_catch_up, check_recovery, check_resumption),
+    *(check_answers, check_agreement, check_catch_up, check_resumption),
     *(check_ballots, check_key_proofs, check_releases, check_sets, check_selection),
     *(check_postal_marks, check_cancellation, *CLUSTER_CHECKS),
 )

@@ -61,10 +61,10 @@ async def mark_voting_members(election, start_s, batch_index):
         election.schedule_voter(0, credential, is_entitled=is_online)
 
 
-async def wait_for_paper_status(election):
+async def wait_for_online_count(election):
     while True:
-        status = await election.fetch_json(election.rng.choice(election.servers), "/v1/status")
-        if status and status["period"] == "closed" and status["paper"]:
+        bodies = [await election.fetch_json(item, "/v1/decisions") for item in election.servers]
+        if all(body and body["online_ballot_count"] is not None for body in bodies):
             return
         await asyncio.sleep(0.5)
 
@@ -134,7 +134,7 @@ async def encrypt_paper_with_trustee_key(election):
     """Seven paper ballots are added to the encrypted total, which the trustees endorse."""
     trustee_faults = asyncio.create_task(inject_trustee_faults(election))
     await mark_members_under_faults(election)
-    await wait_for_paper_status(election)
+    await wait_for_online_count(election)
     await count_paper_ballots(election, 7)
     await trustee_faults
     await confirm_turnout_under_faults(election)
@@ -152,7 +152,7 @@ async def publish_paper_after_recovery(election):
     election.history.faults.append((time.time(), "recover"))
     await recover_servers(election, election.servers)
     await resume_voting(election, election.servers[0])
-    await wait_for_paper_status(election)
+    await wait_for_online_count(election)
     await count_paper_ballots(election, 12)
 
 
@@ -164,7 +164,7 @@ async def run_approval(election, servers, *command):
 @register_decision_scenario()
 async def waive_paper_across_restart(election):
     await mark_members_under_faults(election)
-    await wait_for_paper_status(election)
+    await wait_for_online_count(election)
     await run_approval(election, election.servers[:3], "postal", "waive")
     await election.kill_all_servers()
     await election.start_servers(election.servers)

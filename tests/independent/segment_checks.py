@@ -51,6 +51,8 @@ def compute_merkle_root(leaves):
 def list_old_ordinals(history, record):
     """Return the ordinals up to the last subtotal that had a receipt long before the run ended."""
     end_s = max((sample.time_s for sample in history.disk_samples), default=0) - FRAGMENT_TIMEOUT_S
+    if any(time_s > end_s and fault.endswith(": start") for time_s, fault in history.faults):
+        return range(0)  # That process may have had the only copy of some evidence.
     casts = [cast for cast in history.casts if cast.receipt and cast.ended_s < end_s]
     last_index = max((cast.receipt["entry"]["index"] for cast in casts), default=-1)
     return range(sum(i.index <= last_index for i in record.list_accepted("subtotal_committed")))
