@@ -354,10 +354,10 @@ async def partition_across_close_and_grace(election):
     await election.start_servers(followers[:6])
 
 
-async def recover_servers(election, servers):
+async def recover_servers(election, servers, *options):
     await asyncio.gather(*(server.kill() for server in servers))
     await asyncio.gather(
-        *(election.run_operator_command(server, "recover", "--yes") for server in servers)
+        *(election.run_operator_command(item, "recover", "--yes", *options) for item in servers)
     )
     await election.start_servers(servers)
 

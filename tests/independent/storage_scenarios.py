@@ -3,12 +3,14 @@
 import asyncio
 import os
 import resource
+import shutil
 import signal
 import struct
 import time
 from functools import partial
 from pathlib import Path
 
+from tests.independent.public_record import PublicRecord
 from tests.independent.scenarios import (
     expect_progress,
     find_leader_at,
@@ -143,6 +145,37 @@ async def restore_all_after_members_left(election):
     await election.sleep_until(40)
     await asyncio.gather(*(server.restore_backup() for server in election.servers))
     await election.start_servers(election.servers)
+
+
+@register_short_scenario(load_s=0.01, close_s=100)
+async def restore_sets_after_recovery(election):
+    """A recovery without the trustees drops sets whose members have left, but not the reserve."""
+    schedule_leaving_members(election, 30, 2.5, is_entitled=False)
+    leader, _ = await find_leader_at(election, 7)
+    for server in election.servers:
+        await server.back_up_disk()
+    await election.sleep_until(38)
+    history = election.history
+    await election.record_ledger(leader)
+    set_ids = {entry.fields[0][0] for entry in PublicRecord(history).list_subtotals()[1]}
+    history.dropped_ledger = history.ledgers.pop(leader.index)
+    await asyncio.gather(election.kill_all_servers(), *(item.kill() for item in election.trustees))
+    for server in election.servers:
+        shutil.rmtree(server.data_directory)
+        server.data_directory.with_suffix(".backup").rename(server.data_directory)
+    history.restored_logs = [server.read_log_rows() for server in election.servers]
+    history.faults.append((time.time(), "recover"))
+    await recover_servers(election, election.servers, "--without-trustees")
+    await election.wait_for_json(leader, "/readyz")
+    await election.start_servers(election.trustees)
+    await resume_voting(election, leader)
+    election.schedule_load(time.time() - election.load_start_s + 5, 100)
+    await election.wait_for_json(leader, "/v1/result")
+    await election.record_ledger(leader)
+    record = PublicRecord(history)
+    lost_ids = set_ids - {entry.fields[0][0] for entry in record.list_subtotals()[1]}
+    election.expect_condition(record.list_accepted("set_restored"), "no set was restored")
+    election.expect_condition(not lost_ids, f"{len(lost_ids)} dropped sets are not counted")
 
 
 def list_worker_ids(server):

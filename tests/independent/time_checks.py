@@ -19,6 +19,16 @@ def list_runs_without_tick(indexes, stop):
     return [range(a + 1, b) for a, b in pairwise([-1, *sorted(indexes), stop]) if b > a + 1]
 
 
+def list_commit_periods(history):
+    """Return pairs of times between which a quorum committed: a first deposit, and its proof."""
+    periods = []
+    for cast in history.casts:
+        first_times_s = {frame.tag: frame.time_s for frame in reversed(cast.frames)}
+        if first_times_s.keys() >= {"deposit", "deposited"}:
+            periods.append((first_times_s["deposit"], first_times_s["deposited"]))
+    return periods
+
+
 def check_voting_ticks(history, record):
     """An interval has a tick only if the ledger had a quorum, and always if it saved a ballot."""
     opens_at_s, indexes, uncertain_indexes = record.manifest["opens_at_s"], set(), set()
@@ -26,6 +36,7 @@ def check_voting_ticks(history, record):
         item.time_s for item, body in list_bodies(history, "/v1/status") if body["has_quorum"]
     ]
     times_s += history.earlier_live_times_s
+    periods = [(time_s, time_s) for time_s in times_s] + list_commit_periods(history)
     for entry in record.list_accepted("voting_ticked"):
         _, index, is_certain, _ = entry.fields
         (indexes if is_certain else uncertain_indexes).add(index)
@@ -35,7 +46,8 @@ def check_voting_ticks(history, record):
         if not is_certain:
             continue
         middle_s = opens_at_s + (index + 0.5) * INTERVAL_S
-        if all(abs(time_s - middle_s) > INTERVAL_S / 2 + LIVE_SLACK_S for time_s in times_s):
+        distances_s = (max(abs(time_s - middle_s) for time_s in period) for period in periods)
+        if all(distance_s > INTERVAL_S / 2 + LIVE_SLACK_S for distance_s in distances_s):
             yield f"no server ran in interval {index}, which has a tick"
     stop = max(indexes | uncertain_indexes, default=-1) + 1
     runs = list_runs_without_tick(indexes, stop)
