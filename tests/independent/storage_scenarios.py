@@ -147,14 +147,14 @@ async def restore_all_after_members_left(election):
     await election.start_servers(election.servers)
 
 
-@register_short_scenario(load_s=0.01, close_s=100)
+@register_short_scenario(load_s=0.01, close_s=110)
 async def restore_sets_after_recovery(election):
-    """A recovery without the trustees drops sets whose members have left, but not the reserve."""
-    schedule_leaving_members(election, 30, 2.5, is_entitled=False)
+    """A recovery without the trustees drops sets and deposits whose members have left."""
+    schedule_leaving_members(election, 45, 1, is_entitled=False)
     leader, _ = await find_leader_at(election, 7)
     for server in election.servers:
         await server.back_up_disk()
-    await election.sleep_until(38)
+    await election.sleep_until(52)
     history = election.history
     await election.record_ledger(leader)
     set_ids = {entry.fields[0][0] for entry in PublicRecord(history).list_subtotals()[1]}
@@ -169,7 +169,7 @@ async def restore_sets_after_recovery(election):
     await election.wait_for_json(leader, "/readyz")
     await election.start_servers(election.trustees)
     await resume_voting(election, leader)
-    election.schedule_load(time.time() - election.load_start_s + 5, 100)
+    election.schedule_load(time.time() - election.load_start_s + 5, 110)
     await election.wait_for_json(leader, "/v1/result")
     await election.record_ledger(leader)
     record = PublicRecord(history)
