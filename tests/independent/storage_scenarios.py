@@ -10,6 +10,7 @@ import time
 from functools import partial
 from pathlib import Path
 
+from ruvera.election.amendments import AmendmentKind
 from tests.independent.public_record import PublicRecord
 from tests.independent.scenarios import (
     expect_progress,
@@ -18,6 +19,7 @@ from tests.independent.scenarios import (
     recover_servers,
     register_scenario,
     resume_voting,
+    submit_amendment,
 )
 from tests.support.questions import REFERENCE
 
@@ -147,14 +149,15 @@ async def restore_all_after_members_left(election):
     await election.start_servers(election.servers)
 
 
-@register_short_scenario(load_s=0.01, close_s=110)
+@register_short_scenario(load_s=0.01)
 async def restore_sets_after_recovery(election):
     """A recovery without the trustees drops sets and deposits whose members have left."""
-    schedule_leaving_members(election, 45, 1, is_entitled=False)
+    # Sets open every 15 s only in the last minute, so the officer extends voting afterwards.
+    schedule_leaving_members(election, 36, 1.5, is_entitled=False)
     leader, _ = await find_leader_at(election, 7)
     for server in election.servers:
         await server.back_up_disk()
-    await election.sleep_until(52)
+    await election.sleep_until(42)
     history = election.history
     await election.record_ledger(leader)
     set_ids = {entry.fields[0][0] for entry in PublicRecord(history).list_subtotals()[1]}
@@ -169,6 +172,7 @@ async def restore_sets_after_recovery(election):
     await election.wait_for_json(leader, "/readyz")
     await election.start_servers(election.trustees)
     await resume_voting(election, leader)
+    await submit_amendment(election, AmendmentKind.EXTEND, closes_at_s=election.load_start_s + 110)
     election.schedule_load(time.time() - election.load_start_s + 5, 110)
     await election.wait_for_json(leader, "/v1/result")
     await election.record_ledger(leader)
