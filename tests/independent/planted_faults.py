@@ -42,6 +42,13 @@ def generate_set_faults(editor):
     yield "selection", "leaves a cluster, a set", editor.reject_entries("subtotal_committed")
 
 
+def generate_restoration_faults(editor):
+    deposits = editor.record.list_accepted("set_restored")[-1].fields[3][:9]
+    small_set = editor.set_field("set_restored", 3, deposits)
+    yield "sets", "without a trustee's proof", small_set
+    yield "selection", "under ten exclusive", small_set
+
+
 def generate_segment_faults(editor):
     history = editor.history
     yield "segments", "attestations", editor.set_field("segment_encoded", 5, [])
@@ -107,6 +114,7 @@ def generate_planted_faults(history):
         return
     for tag, generate_faults in (
         ("set_opened", generate_set_faults),
+        ("set_restored", generate_restoration_faults),
         ("segment_encoded", generate_segment_faults),
         ("postal_marked", generate_postal_faults),
         ("trustee_key_dealt", generate_trustee_key_faults),

@@ -2,18 +2,24 @@
 
 from base64 import b64decode
 from collections import defaultdict
+from hashlib import sha256
 
 from msgspec import msgpack
 
-from tests.independent.public_record import MIN_SET_SIZE, hash_fields, is_signature_valid
+from tests.independent.public_record import (
+    MIN_SET_SIZE,
+    decode_entry,
+    hash_fields,
+    is_signature_valid,
+)
 
 
 def map_recorded_deposits(record):
     """Map the digest of each deposit that became pending to its ledger index, voter and kind."""
     return {
         digest: (entry.index, voter_index, is_exclusive)
-        for entry in record.list_accepted("deposits_recorded")
-        for voter_index, _, is_exclusive, digest in entry.fields[0]
+        for entry in record.list_accepted("deposits_recorded", "set_restored")
+        for voter_index, _, is_exclusive, digest in entry.fields[3 * (entry.tag == "set_restored")]
         if voter_index not in entry.skipped_voters
     }
 
@@ -66,8 +72,40 @@ def check_releases(_history, record):
                 yield f"entry {entry.index} follows {len(confirmers[set_id])} confirmations"
 
 
+def compute_proven_root(digest, index, size, proof):
+    """Return the root of `size` leaves to which `proof` leads from the `digest` of leaf `index`."""
+    if size == 1:
+        return digest
+    middle = 2 ** ((size - 1).bit_length() - 1)
+    if index < middle:
+        children = compute_proven_root(digest, index, middle, proof[:-32]) + proof[-32:]
+    else:
+        subtree = (index - middle, size - middle, proof[:-32])
+        children = proof[-32:] + compute_proven_root(digest, *subtree)
+    return sha256(b"\1" + children).digest()
+
+
+def is_restoration_proven(record, entry):
+    """Return whether a quorum committed the opening of the set that `entry` restores."""
+    _, opening, recovery_digest, deposits, _ = entry.fields
+    opening = msgpack.decode(opening)
+    index, payload, verdict = opening["index"], opening["payload"], opening["verdict"]
+    checkpoint, leaf = opening["checkpoint"], b"\0" + len(payload).to_bytes(4) + payload + verdict
+    root = compute_proven_root(sha256(leaf).digest(), index, checkpoint["size"], opening["proof"])
+    fields = (record.get_election_key(), recovery_digest, msgpack.encode(deposits))
+    members_digest = hash_fields("set-members", record.manifest_digest, *fields)
+    return (
+        root == checkpoint["root"]
+        and record.has_checkpoint_quorum(checkpoint)
+        and decode_entry(index, payload, verdict).members_digest == members_digest
+    )
+
+
 def check_sets(history, record):
     """P2, P3: a set consists of recorded deposits that its voters signed, ten of them exclusive."""
+    for entry in record.list_accepted("set_restored"):
+        if not (is_signed_by_trustee(record, entry) and is_restoration_proven(record, entry)):
+            yield f"entry {entry.index} restores a set without a trustee's proof"
     recorded = map_recorded_deposits(record)
     for entry in record.list_subtotals()[1]:
         set_id = entry.fields[0][0]
