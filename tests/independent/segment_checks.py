@@ -94,7 +94,7 @@ def check_segments(history, record):
             if root in rows:
                 if msgpack.decode(rows[root])[:3] != [index, threshold, fragments[index]]:
                     yield f"server {server_index} has a wrong fragment of entry {entry.index}"
-            elif ordinals[-1] in old_ordinals and server_index not in absent_servers:
+            elif first in old_ordinals and server_index not in absent_servers:
                 yield f"server {server_index} lacks its fragment of entry {entry.index}"
     for ordinal in sorted(set(old_ordinals) - covered):
         if subtotals[ordinal].fields[0][0] not in history.lost_evidence:
