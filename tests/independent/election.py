@@ -169,7 +169,9 @@ class Election:
             server.update_settings(clock_offset_s=offset_s)
 
     def count_receipts(self):
-        return sum(cast.receipt is not None for cast in self.history.casts)
+        """Return the number of receipted ballots. A second device's receipt repeats one."""
+        casts = [cast for cast in self.history.casts if cast.receipt]
+        return len({(cast.voter_index, cast.receipt["entry"]["payload"]) for cast in casts})
 
     async def find_leader(self):
         """Return the leader and the list of the other servers."""
