@@ -169,3 +169,30 @@ The product was at fault in none. The author of this section changed them.
 | `test_recovery_waits_for_stopped_trustees_and_drops_no_ballot` | Whether and how to recover was drawn from a generator whose state depends on the timing. | Both are drawn at construction, and the test sets them. |
 | `test_every_message_and_entry_type_is_forged` | The attacker chose types at random, and few forged `PostalMarked` entries reach the ledger. One of 12 seeds had no rejected one in 60 s. | It also submits the missing types directly. The assertions and the timeout are unchanged. |
 | `test_two_hundred_voters_a_minute_have_receipts_within_one_roster` | A roster's first member waits 4.46 s on average, and up to 4.68 s, both at 681404f9 and now. The limit is 4.6 s. The coordinator's region and a move of the root lobby decide. | The same limit holds for every device in each of the four regions, within one turn of the root. The mixed workload must fill 20 rosters with 12 consecutive members each, and their first members' mean must meet the limit. **Its single slowest member may now take 4.9 s**, which is weaker. |
+
+## The last day
+
+The model of [the last review](last-review-0.6.md) checked the tests, monitors, mutants and promises that changed after 80d1343a. It read few of the new tests, and not the fixtures' generator.
+It ran none of those that others changed. No test file was deleted.
+
+### A test that could not fail
+
+`test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted` passed without its fix, since the honest session behind the forged frames closed the connection. Its gateway now keeps the cast, and all three cases fail without the fix.
+The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_only_sends_heartbeats` from 200 s to a third of the grace, which is [K465](../bugs/k465-false-queue-and-slow-clock.md)'s fix. Nobody else has checked these two.
+
+### Weaker, and accepted
+
+| Change | Verdict |
+| --- | --- |
+| K310's expected failure became tests of a limit, and the simulation has the excuse `reserve_in_dropped_set` | **The loss after `--without-trustees` remains**, and a fresh seed no longer fails by it. The excuse needs a waiver, a dropped last set and under ten later members. It does not ask whether that set was released; a directed test covers the unreleased one. |
+| The time monitor ignores a server once `GraceEnded` is committed elsewhere | The promise now says that the ledger takes no voter after the certificate's latest end, and not that no server admits one. The count is the same. Only an accepted entry of the current branch has that effect, and a later deposit is now a violation. |
+| `test_follower_that_lacks_a_commit_denies_nothing` no longer requires 12 receipts from a peer cluster | Its leader may keep voters out of clusters, as the threat model allows, and the test disables the deposal. It now requires all 24 receipts after the close. Its faults and its assertion on the follower are unchanged. |
+| Two server tests wait 60 s longer for the result | They step every clock, which can delay the result by that minute, as the known issues state. Neither measures a time. |
+| The browser's fallback deposit gets 11 clustermates instead of 19 | With 19, the helper's own voters could be left over. The member must still be counted in a peer cluster. |
+| A server's status names a trustee after 10 s | An intended change. The ledger's tests keep their assertions, and a new one pins the delay. |
+
+### As strict, or stricter
+
+- `reserve_spent`, `reserve_voided` and `reserve_dropped` now need under ten later members. `stale_reserve_proof` names a part of what they excused before, and K294 has an expected failure again.
+- K267's expected failure passes, with a stored time instead of a patched clock, and also counts both tabs' takeovers.
+- The paper counts of several questions; the mutant `attestation_without_join`, which follows its call; the model's rule for restorations, with two more mutants.
