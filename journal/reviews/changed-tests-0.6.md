@@ -189,10 +189,12 @@ The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_
 | `test_follower_that_lacks_a_commit_denies_nothing` no longer requires 12 receipts from a peer cluster | Its leader may keep voters out of clusters, as the threat model allows, and the test disables the deposal. It now requires all 24 receipts after the close. Its faults and its assertion on the follower are unchanged. |
 | Two server tests wait 60 s longer for the result | They step every clock, which can delay the result by that minute, as the known issues state. Neither measures a time. |
 | The browser's fallback deposit gets 11 clustermates instead of 19 | With 19, the helper's own voters could be left over. The member must still be counted in a peer cluster. |
+| The independent `check_voting_ticks` takes a deposit and its proof as a sign of a quorum | Both frames must lie within the tick's interval and its slack, and the proof needs a commit. It does not verify that frame. |
 | A server's status names a trustee after 10 s | An intended change. The ledger's tests keep their assertions, and a new one pins the delay. |
 
 ### As strict, or stricter
 
 - `reserve_spent`, `reserve_voided` and `reserve_dropped` now need under ten later members. `stale_reserve_proof` names a part of what they excused before, and K294 has an expected failure again.
+- The other independent checks. Their new cases apply only with paper ballots, a cancellation, the trustees' key or a restored set, and their timeouts grow only above 17 servers.
 - K267's expected failure passes, with a stored time instead of a patched clock, and also counts both tabs' takeovers.
 - The paper counts of several questions; the mutant `attestation_without_join`, which follows its call; the model's rule for restorations, with two more mutants.

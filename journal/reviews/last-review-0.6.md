@@ -43,6 +43,10 @@ Later commits:
 | The shared shortfall (f0847923) | It does not apply under ten exclusive deposits, or from 10 s before the closing time. |
 | Window tables, huge pages (b505dc24, 37830b6d) | The digits of `s - 0x01…01`, each plus one, sum to `s`. Every pointer's owner lives until the call ends, and the addresses are published last. |
 | The header cache (c08225b6) | Its key is the whole header and the voter's key, which each caller still looks up. |
+| Staggered checkpoints (42e43c73) | They are no further apart than before. |
+| The page's schemas and scalars (beef30c9) | They accept and produce the same values. The warm-up signs only with a public constant. |
+| A late tab's takeover (12602a54) | The claim of the store still ends the other tab's writes, and a step with a state still needs a store. |
+| The mail's delivery log (d3cd9c4f) | A sender still waits for the commit of its own row. |
 | Slow devices' rosters, fetch sources, overdue trustees | They change only an order or a status. |
 
 ## Remarks without a test
@@ -52,5 +56,5 @@ Later commits:
 
 ## Not read
 
-The page's views, mail, the simulator, the benchmarks, the fixtures' generator, the fuzz targets, and most of the manual. Of the start-up package, only the mode's uses were read.
+The page's views, the rest of the mail, the simulator, the benchmarks, the fixtures' generator, the fuzz targets, and most of the manual. Of the start-up package, only the mode's uses were read.
 The review ran no browser, no real server process, no model checker and no random seeds.
