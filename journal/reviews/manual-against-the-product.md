@@ -7,18 +7,19 @@ the checkout, real processes on loopback, and two cores. This is no expert audit
 
 | Guide | Run | Outcome |
 | --- | --- | --- |
-| README | `ruvera demo` from the wheel and from a local git URL; `demo --interactive` up to its links | 70 and 74 s; all promises held |
+| README | `ruvera demo` from the wheel and from a local git URL; `demo --interactive` up to its links | 70 and 74 s; all promises held. `make demo` in a new clone also passed |
 | Officer | The examples as shipped. Then 50 members and `annual-meeting.toml` on five servers of one operator: import, manifest, amendments, helpdesk, result, export, certificate | All four questions had the expected counts |
 | Trustee, key part, mirror | Four trustees with a key part: backups, the run, three confirmations, erasure. A mirror, and the export from its directory | As written |
 | Mail | aiosmtpd with STARTTLS, which deferred one address and rejected another: preview, test, invitation, reissue, reminder, recovery, cancellation | The deferred message followed after 10 s; two members got letters |
 | Postal votes | Marks with one depositor among them, a reissue, three encrypted paper ballots. In another election, a waiver | As written, but for finding 3 |
 | Deployment, cancelling | The three playbooks on local directories, with the wheel really installed and a mock of `systemctl`. Request, approval, withdrawal, cancellation, retirement with its proof | As written, but for finding 2 |
+| Browser certificates, the check | A private authority in `SSL_CERT_FILE`, `browser_url`, and the site on a local HTTPS host. `promtool` on the monitoring files | It passed, and failed for one added byte in the page |
+| Abandonment | Both trustees left off, with 12 deposits; `abandon officer` | The deposits were abandoned after the ten minutes |
 | Operator | Two of three data directories deleted and the third server left off; `recover` with the trustees' copies, and `amend resume` | All 20 receipted ballots returned |
 | Client, HTTP API, auditor | Prompts and options, Ctrl-C after a deposit, the library example, both `jq` examples, `verify`, `export --data` | As written |
 | Simulation | The example with a killed leader; `cluster start`; a fleet of four servers, with its merge and windows | All promises held |
 
-Not run: systemd, SSH and `useradd`; browser certificates, and so `deployment check --site`; the pages in a browser; Prometheus and Grafana; an abandonment
-that takes effect; a rollback; `fleet_host.sh`. The tests cover all but the first, Grafana and the last.
+Not run: `make test`; systemd, SSH and `useradd`; the pages in a browser; Prometheus and Grafana; `abandon operator`; a rollback; `fleet_host.sh`.
 
 Files as people save them, each changed in one way:
 
@@ -57,6 +58,6 @@ The lists of fixes are gone. So are the steps for running upgrades and old wire 
 
 The generator wrote one question, deposits, sets, the trustees' directories and the appended log. It now adds mail progress to the open election, and a meeting with two questions in two
 languages, a key part, a mirror, fragments, amendments and postal marks. That is stored during voting, and continued twice: to a result with encrypted paper ballots, and to a cancellation.
-The tests restart all processes on these directories, resume all 92 stored devices, and finish the open meeting.
+The tests restart all processes on these directories, resume all 92 stored devices, and finish the open meeting. That also passed over an hour after its closing time, when the grace ends by its longest pause.
 
 Two first attempts failed, both in the generator: it signed the paper totals before the last set (finding 3), and killed the servers before their last checkpoint (finding 6).
