@@ -186,6 +186,7 @@ The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_
 | --- | --- |
 | K310's expected failure became tests of a limit, and the simulation has the excuse `reserve_in_dropped_set` | **The loss after `--without-trustees` remains**, and a fresh seed no longer fails by it. The excuse needs a waiver, a dropped last set and under ten later members. It does not ask whether that set was released; a directed test covers the unreleased one. |
 | The time monitor ignores a server once `GraceEnded` is committed elsewhere | The promise now says that the ledger takes no voter after the certificate's latest end, and not that no server admits one. The count is the same. Only an accepted entry of the current branch has that effect, and a later deposit is now a violation. |
+| The time monitor ignores a live quorum for 2 s after a step of the clocks | Only for false outages, which last at least an interval of 30 s, so later samples still show one. No directed test pins this exemption. |
 | `test_follower_that_lacks_a_commit_denies_nothing` no longer requires 12 receipts from a peer cluster | Its leader may keep voters out of clusters, as the threat model allows, and the test disables the deposal. It now requires all 24 receipts after the close. Its faults and its assertion on the follower are unchanged. |
 | Two server tests wait 60 s longer for the result | They step every clock, which can delay the result by that minute, as the known issues state. Neither measures a time. |
 | The browser's fallback deposit gets 11 clustermates instead of 19 | With 19, the helper's own voters could be left over. The member must still be counted in a peer cluster. |
@@ -197,4 +198,5 @@ The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_
 - `reserve_spent`, `reserve_voided` and `reserve_dropped` now need under ten later members. `stale_reserve_proof` names a part of what they excused before, and K294 has an expected failure again.
 - The other independent checks. Their new cases apply only with paper ballots, a cancellation, the trustees' key or a restored set, and their timeouts grow only above 17 servers.
 - K267's expected failure passes, with a stored time instead of a patched clock, and also counts both tabs' takeovers.
+- The page's test of an early connection waits for the preparation before it advances its fake clock. Its assertions are unchanged.
 - The paper counts of several questions; the mutant `attestation_without_join`, which follows its call; the model's rule for restorations, with two more mutants.
