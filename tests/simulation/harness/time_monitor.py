@@ -81,21 +81,15 @@ class TimeMonitor:
         """Servers that were live and kept running state the tick, unless a recovery drops it.
 
         An uncertain outage may include the time in which one of them did not know the time.
-        Just after a step of the clocks, they may be live only because a failure is undetected, and
-        then cannot read the clocks that would date it.
         """
         election = self._election
         if election.ledger.recoveries:
             return
         survivors = {id(self._processes.get(node)) for node in election.list_honest_nodes()}
         for start_s, end_s, is_uncertain in state.list_certified_outages():
-            step_s = -inf
             # A server measures its time periodically, so it can miss a single instant.
             for (time_s, processes), (next_s, next_processes) in pairwise(self._samples):
-                if next_s - time_s > PROMISED_MIN_PAUSE_S:
-                    step_s = next_s
                 is_inside = start_s + TOLERANCE_S < time_s < end_s - TOLERANCE_S
-                is_inside &= time_s >= step_s + PROMISED_MIN_PAUSE_S
                 is_full_interval = isclose(next_s - time_s, SAMPLE_INTERVAL_S, rel_tol=0.01)
                 live_ids = survivors.intersection(map(id, processes), map(id, next_processes))
                 if is_uncertain:
