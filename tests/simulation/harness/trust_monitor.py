@@ -80,6 +80,9 @@ class TrustMonitor(LedgerMonitor):
                 extend_log(restored_index, pair, is_computed=False)
             verdict = append_payload(payload, known_verdict, is_prevalidated, get_root)
             extend_log(index, (payload, verdict), is_computed=known_verdict is None)
+            # A payload that does not decode reaches no listener.
+            if self._is_replaying_dropped(node, index, (payload, verdict)):
+                self.servers_with_dropped_commits.add(context.runtime.server_index)
             return verdict
 
         def check_submission(payload: bytes) -> None:
