@@ -153,8 +153,8 @@ class Ticker:
             for index in sorted({*indexes, *indexes_by_certainty[True], last_index + 1}):
                 if not state.voting_ticks.has_tick(index, is_certain):
                     entry = VotingTicked(state.recovery_digest, index, is_certain)
-                    delay_s = MAX_TICK_DELAY_S if index >= last_index - 1 else inf
-                    yield StatementDraft(entry, index in indexes, delay_s)
+                    # A leader that was not live in an interval collects no statement on it.
+                    yield StatementDraft(entry, index in indexes, MAX_TICK_DELAY_S)
 
     def _list_end_drafts(self) -> Iterator[StatementDraft]:
         """State a time that follows the commit of GraceEnded, and therefore every admission."""
