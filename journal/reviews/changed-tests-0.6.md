@@ -180,13 +180,18 @@ It ran none of those that others changed. No test file was deleted.
 `test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted` passed without its fix, since the honest session behind the forged frames closed the connection. Its gateway now keeps the cast, and all three cases fail without the fix.
 The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_only_sends_heartbeats` from 200 s to a third of the grace, which is [K465](../bugs/k465-false-queue-and-slow-clock.md)'s fix. Nobody else has checked these two.
 
+### A wrong verdict
+
+Commit 7ff94f75 let the time monitor ignore a live quorum for 2 s after a step of the clocks. This check accepted it, on the guess that later samples would still show a false outage.
+It hid a real bug, [K434](../bugs/k434-pending-ticks.md), which its author found with a directed test. The exemption is reverted.
+
 ### Weaker, and accepted
 
 | Change | Verdict |
 | --- | --- |
 | K310's expected failure became tests of a limit, and the simulation has the excuse `reserve_in_dropped_set` | **The loss after `--without-trustees` remains**, and a fresh seed no longer fails by it. The excuse needs a waiver, a dropped last set and under ten later members. It does not ask whether that set was released; a directed test covers the unreleased one. |
 | The time monitor ignores a server once `GraceEnded` is committed elsewhere | The promise now says that the ledger takes no voter after the certificate's latest end, and not that no server admits one. The count is the same. Only an accepted entry of the current branch has that effect, and a later deposit is now a violation. |
-| The time monitor ignores a live quorum for 2 s after a step of the clocks | Only for false outages, which last at least an interval of 30 s, so later samples still show one. No directed test pins this exemption. |
+| The trust monitor notices a dropped branch when a replay appends its entry, and not only when it commits it | That covers entries that do not decode. A server that has such an entry only uncommitted may now also halt without a violation, which is wider than needed. It applies only during a replay after a recovery. |
 | `test_follower_that_lacks_a_commit_denies_nothing` no longer requires 12 receipts from a peer cluster | Its leader may keep voters out of clusters, as the threat model allows, and the test disables the deposal. It now requires all 24 receipts after the close. Its faults and its assertion on the follower are unchanged. |
 | Two server tests wait 60 s longer for the result | They step every clock, which can delay the result by that minute, as the known issues state. Neither measures a time. |
 | The browser's fallback deposit gets 11 clustermates instead of 19 | With 19, the helper's own voters could be left over. The member must still be counted in a peer cluster. |

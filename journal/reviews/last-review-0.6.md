@@ -31,7 +31,7 @@ Up to 99b79f23:
 | K287 to K290 | The digest covers every byte that a withdrawn key can vary. A cluster with a set's ID is aborted by its age, and each reader of its end prefers the set. Attesters and gateways test the reserve before a seat, but see K469. |
 | K299, K300 | The first excuses only a commit in the 8 s before the complaint. The second only keeps a leader whose peers may be as slow. |
 
-Later commits:
+Later commits, up to b90216fc:
 
 | Change | Why it holds |
 | --- | --- |
@@ -47,6 +47,7 @@ Later commits:
 | The page's schemas and scalars (beef30c9) | They accept and produce the same values. The warm-up signs only with a public constant. |
 | A late tab's takeover (12602a54) | The claim of the store still ends the other tab's writes, and a step with a state still needs a store. |
 | The mail's delivery log (d3cd9c4f) | A sender still waits for the commit of its own row. |
+| Old ticks under a new leader (b90216fc) | More servers collect statements, but each still signs only its own intervals, and a tick needs as many. |
 | Slow devices' rosters, fetch sources, overdue trustees | They change only an order or a status. |
 
 ## Remarks without a test
