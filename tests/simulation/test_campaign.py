@@ -25,3 +25,9 @@ def test_repeated_run_skips_finished_seeds_and_keeps_their_failures(tmp_path):
 def test_postal_officer_enters_paper_ballots_with_several_questions():
     report = run_seed(41_000_078, scenario_name="trustees", ballot_name="bounded")
     assert report.failure is None and report.statistics["entry.PaperCounted.accepted"] == 1
+
+
+def test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation():
+    report = run_seed(43_002_598, scenario_name="trustees")
+    assert report.failure is None and report.statistics["fault.without_trustees"]
+    assert not report.statistics["entry.SetRestored.accepted"]

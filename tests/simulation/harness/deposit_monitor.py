@@ -154,6 +154,11 @@ class DepositMonitor:
             return False
         return self._is_opening_dropped(next(reversed(self.sets.values())))
 
+    def is_set_lost(self, set_id: bytes) -> bool:
+        """Return whether a recovery without the trustees dropped the set, and it did not return."""
+        open_set = self.sets.get(set_id)
+        return bool(open_set) and self._are_trustees_waived() and self._is_set_dropped(open_set)
+
     def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
         """Return whether the current disk of an honest server has a share of a deposit."""
         disks = (host.disk for host in self._election.list_honest_hosts())
