@@ -2,9 +2,64 @@
 
 The old lobby had been deleted, and rounds, the log, evidence, the ledger's state and the gateway rebuilt. A model that wrote none of that code ran these checks, which are no expert audit.
 
-## Seeds
+## The release's seeds
 
-**The goal was 3,000 seeds, and it was missed.** A seed costs 8 to 21 s of CPU time on a busy machine, and eight cores were available for 35 minutes. All commits include the gateway's state machine.
+**Of 3,000 fresh seeds on b90216fc, 2,999 passed.** The other failed by an error of a monitor (K438), and passes since its correction, which changed no product code. An earlier run found a bug that stays open (K436).
+
+`tests.simulation.campaign` chooses each seed's options. The 3,000 had 932 `attacks`, 827 `standing`, 722 `trustees`, 311 `honest` and 208 `sparse`. Among them, 312 had the bounded ballot, 208 the reference ballot and 312 a mirror.
+They took 27,882 s of CPU time. Of 187,524 timely voters, 184,721 were counted. A recovery had dropped 2,728 who had left. The others were excused as `too_few_voters` (53, in seven seeds), `reserve_in_dropped_set` (13, in one) and `reserve_spent` (9, in one).
+
+| First seed | Commit | Count | Failed |
+| --- | --- | --- | --- |
+| 41000000 | 877e834b | 627 | 7 by K430; 41000119 |
+| 41001000 | A draft of 23d2bb5e | 620 | 41001270 |
+| 41002000 | 49b3dcce | 486 | 41002177 |
+| 41003000 | ede8b3bb | 327 | None |
+| 41004000 | fdfb6723 | 726 | 41004436 |
+| 42000000 | 7ff94f75, whose time monitor could miss K434; stopped for that fix | 1,054 | 42000083, 42000156, 42000872 |
+| **43000000** | **b90216fc** | **3,000** | **43002598** |
+
+| Seed and options | Failure | Cause | Result |
+| --- | --- | --- | --- |
+| 41000078, `trustees`, bounded | No result | K430: the harness entered yes/no paper counts for any ballot. | Fixed |
+| 41000119, `trustees` | Two uncounted depositors | K310: after a waiver, a restored set took the reserve, and nobody voted afterwards. | A [permanent limit](../decisions/restoration-and-the-reserve.md), now excused |
+| 41001270, `attacks`, mirror | Shares on a disk after the result | K432, product: a restored server erased them only after it had rejoined, which malicious servers prevented. | Fixed |
+| 41002177, `attacks` | An admission after the latest end | K433, monitor: three servers were live for under 0.5 s before they applied the committed end of the grace. The ledger takes no ballot after that entry. | The monitor ignores that, and now also forbids a later deposit. |
+| 41004436, `attacks` | A false outage | [K434](../bugs/k434-pending-ticks.md), product | Fixed |
+| 42000083, `attacks`, bounded | Two connected members uncounted | [K436](../bugs/k436-too-few-holders.md), product | **Open**; no monitor excuses it |
+| 42000156, `trustees` | A server halted | K435, monitor: the server rightly halted on a dropped branch, whose entries did not decode and so reached no listener. | Fixed; no directed test |
+| 42000872, `honest`, mirror | No result within the timeout | K437: monotonic clocks about 1% slow added up to a pause of 2 s near the end of the grace. The 60 s for an extension followed, as documented. The last set was being confirmed at the timeout. | **Unchanged**, so such seeds keep failing |
+| 43002598, `trustees` | A receipt names another subtotal | K438, monitor: a waiver dropped a counted set, and members deposited anew before it could return. The monitor allowed for dropped receipts only of peer clusters. | Fixed |
+
+K431 came from no seed: a server's status named all trustees as awaited while a deposit was fresh. It now waits 10 s, like a trustee's own.
+
+### The other checks
+
+These ran on 7ff94f75, and none failed. The only later change to the product before b90216fc is K434's, in `node/lifecycle/ticker.py`.
+
+| Check | Extent |
+| --- | --- |
+| The ledger's simulations, from seed 42000000 | 300 honest, 300 malicious and 200 with recoveries; also 100 of each from 41000000 on ede8b3bb |
+| `tests.standing_model.run` | 20,000 seeds; all 54 mutants fail |
+| `tests.standing_mutants.run` | All 93 are caught |
+| The model checker | `exhaustive`: 161,607 states. `random --seconds 20`: 18,317 schedules in 20 scenarios. `mutants`: every stored counterexample applies. |
+| `tests.consensus.delegation.run`, from seed 42000000 | `scenarios`: 10 seeds. `random`: 15. `planted-bugs`: all 47, with two seeds. |
+
+### Fuzzing
+
+No target had deposit entries, signed mutations of a deposit or its proofs, a void proof, a set's evidence, a request with a reserve proof, or the handlers of load reports. Six new ones do.
+All ran with `--seed 41` on a draft of 23366ee8, and found nothing. The fuzzer has no coverage feedback. The entries of postal votes, cancellations and the trustees' key part are in no target's corpus.
+
+| Inputs | Targets |
+| --- | --- |
+| 100,000 | `deposits`, `deposit-entries`, `deposit-frames`, `fragments`, `peer-messages` |
+| 50,000 to 60,000 | `ballot-proofs`, `server-reports`, `log-files`, `server-frames`, `entries` |
+| 30,000 | `set-evidence`, `voter-inputs` |
+| 5,000 to 10,000 | `device-frames`, `evidence`, `records` |
+
+## Earlier seeds
+
+**The goal was 3,000 seeds, and these runs missed it.** A seed costs 8 to 21 s of CPU time on a busy machine, and eight cores were available for 35 minutes. All commits include the gateway's state machine.
 
 | Seeds | Scenario | Commit | Count | Failed |
 | --- | --- | --- | --- | --- |
@@ -25,7 +80,7 @@ These ran later, with the stricter monitors, the recovery's wait for trustees an
 | From 9420000, 9430000, 9440000 and 9450000 | 45 `attacks`, 36 `standing`, 12 `honest`, 18 `sparse` | 468fbe97 | 111 | 0 |
 
 In seed 9410002 the operators waived the trustees, and the restored last set took the reserve. Only two of the twelve later members deposited before the grace ran out, and they stayed uncounted.
-That is the limit which the waiver accepts. No monitor excuses it, so such seeds keep failing. `test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks` has a directed case.
+That is the limit which the waiver accepts. No monitor excused it then. `test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fallbacks` has a directed case.
 
 Interrupted blocks are not counted. One of them, from 9140000, had the failure of seed 9140009.
 
@@ -37,7 +92,7 @@ Interrupted blocks are not counted. One of them, from 9140000, had the failure o
 | 9130084 | `IndexError` | The harness resubmitted a subtotal, but every voter had deposited | Fixed |
 | 9140009 | A set with nine ballots that no peer sum has | Second devices deposited after a recovery had dropped their cluster: the known limit K19. The monitor now exempts those voters here too. It still checks each device against its own sums. | Limit |
 | 9141070 | No result | A recovery kept a subtotal and lost all its evidence, so the trustees' key part refused to decrypt, as documented. The scenario now requires that refusal. | Limit |
-| 9300113 | No open election 30 s after the faults healed, with honest servers | A cold start of all nine servers waits for one entry that only a mirror has shown. Cause not traced. | **Open** |
+| 9300113 | No open election 30 s after the faults healed, with honest servers | A cold start of all nine servers waits for one entry that only a mirror has shown. It was traced later. | [K311](../bugs/k311-withdrawn-mirror-offer.md) |
 | 9300208 | 8 connected depositors are uncounted, with honest servers | A recovery dropped their set, and a postal mark prevented its restoration | [A recovery waits for the trustees](../decisions/recovery-waits-for-trustees.md) |
 | 9300211 | 2 uncounted voters, with honest servers | A recovery dropped their deposits, and they left within 0.3 s of the resumption. The stopped trustees had them. | Likewise |
 
