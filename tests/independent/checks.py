@@ -332,13 +332,17 @@ def check_amendments(history, record):
 
 
 def check_recovery(history, record):
-    """The ledger and `ruvera verify` show a recovery exactly if operators asked for one."""
+    """The ledger has a recovery exactly if operators asked, and the certificate lists it."""
     is_expected = any(description == "recover" for _, description in history.faults)
-    is_recorded = bool(record.list_accepted("recovered"))
-    if is_recorded != is_expected or (
-        is_expected and "recover" not in history.verify_output.lower()
+    entries = record.list_accepted("recovered")
+    if bool(entries) != is_expected:
+        yield f"recovery requested: {is_expected}, recorded: {bool(entries)}"
+    # The certificate covers the ledger up to the decryption.
+    count = sum(entry.index < history.certificate.get("ledger_size", inf) for entry in entries)
+    if len(history.certificate.get("recoveries", ())) != count or (
+        count and "Recoveries: none" in history.verify_output
     ):
-        yield f"recovery requested: {is_expected}, recorded: {is_recorded}; {history.verify_output}"
+        yield f"the certificate or `ruvera verify` does not list {count} recoveries"
 
 
 def check_resumption(history, record):

@@ -329,7 +329,7 @@ class Election:
         self.history.verify_output = await self.run_command(
             "verify", "record", expected_status=status
         )
-        await self.run_command("certificate", "record", "--output", "out", expected_status=status)
+        await self.run_command("certificate", "record", "--output", "out")
         self.history.certificate = json.loads(
             (self.directory / "out/certificate.json").read_bytes()
         )

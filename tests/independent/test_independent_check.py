@@ -120,6 +120,7 @@ def generate_corruptions(history):
     yield "amendments", "invalid code", replace(history, ledgers={0: [revocation, *record.rows]})
     recovery = encode_row("recovered", 1, 1, [], b"")
     yield "recovery", "recorded: True", append_row(recovery)
+    yield "recovery", "does not list 1", replace(history, ledgers={0: [recovery, *record.rows]})
     yield "resumption", "no quorum", append_row(recovery)
     yield "resumption", "precedes", replace(history, ledgers={0: [recovery, *record.rows]})
     yield "resumption", "not the officer's", append_row(encode_row("voting_resumed", b"", 0, b""))
