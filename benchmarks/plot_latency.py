@@ -8,8 +8,8 @@ from matplotlib.figure import Figure
 
 RESULTS_DIRECTORY = Path(__file__).parent / "results"
 IMAGE_DIRECTORY = Path(__file__).parent.parent / "docs" / "images"
-FAULTS = ((45, "kill"), (75, "pause"), (104, "cut"), (125, "pause"), (154, "cut"), (175, "kill"))
-FAULT_DURATION_S = 10
+# The start, the duration and the label of each fault.
+FAULTS = ((72, 25, "region killed"), (112, 8, "leader killed"))
 
 
 def plot_percentiles(file_name: str, x_column: str, marker: str) -> Axes:
@@ -27,15 +27,15 @@ def plot_percentiles(file_name: str, x_column: str, marker: str) -> Axes:
 
 def main() -> None:
     axes = plot_percentiles("load.csv", "ballots_per_minute", "o")
-    axes.set(xlabel="Offered ballots a minute", yscale="log", ylim=(1, 100))
+    axes.set(xlabel="Offered ballots a minute", ylim=(0, 14))
     axes.legend()
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-by-load.png")
 
     axes = plot_percentiles("region_loss.csv", "second", "")
-    for start_s, name in FAULTS:
-        axes.axvspan(start_s, start_s + FAULT_DURATION_S, color="gray", alpha=0.2)
-        axes.text(start_s + FAULT_DURATION_S / 2, 0.2, name, ha="center")
-    axes.set(xlabel="Second of the cast", xlim=(15, 195), ylim=(0, 8))
+    for start_s, duration_s, name in FAULTS:
+        axes.axvspan(start_s, start_s + duration_s, color="gray", alpha=0.2)
+        axes.text(start_s + duration_s / 2, 0.2, name, ha="center")
+    axes.set(xlabel="Second of the cast", xlim=(35, 129), ylim=(0, 8))
     axes.legend()
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-through-region-loss.png")
 

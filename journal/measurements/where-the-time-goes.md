@@ -125,3 +125,65 @@ The trace was `40000:50 150000:30 270000:30 330000:30 400000:30 500000:20 40000:
 
 **The fourth question.** On the released code, are the targets for a region's loss and for the reference ballot met, and does the highest good rate hold until 3,000,000 ballots are stored?
 Only 200 separate machines have the cores for either.
+
+## The release
+
+Runs I to L were at d6cbeba7, which lacks only the fix of K434. A fourth set of machines had a median loop of 78 to 82 ms, against 97 to 113 in runs F to H, and 40 device hosts.
+**So most of the gain in CPU time since run F may be the machines'.** The code's own gain was [6%](../decisions/ballot-hot-paths.md) for a ballot, and [2 ms a second](follower-second.md) for a server.
+
+| Run | Trace | Faults | Count |
+| --- | --- | --- | --- |
+| I | As B, seed 71007 | As B | Exact, 255,274 |
+| J | `20000:90` of the reference ballot, seed 71008 | The largest region killed at 45 s for 25 s | Exact, 29,778 |
+| K | `40000:90 150000:15 300000:300 330000:280 40000:45`, seed 71009 | The largest region paused at 60 s for 10 s | Exact, 3,150,546 |
+| L | `60000:6 250000:9 420000:30 500000:45`, seed 71010 | None | **Not compared,** 623,171 |
+
+Everyone connected had a receipt in runs I to K. In run L two device hosts lost 27% and 41% of their time to their own hosts. One ran about a minute late, 1,618 of its devices were told "closed",
+and we fetched the reports before it had finished. Run L's rates omit that host's 2.5%.
+
+| Casts a minute | 39,000 (K) | 145,000 (I) | 295,000 (K) | 324,000 (K) | 402,000 (L) | 480,000 (L) |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds measured | 47 | 19 | 295 | 275 | 30 | 45 |
+| Receipts a minute | 38,300 | 145,300 | 294,800 | 323,900 | 387,300 | 479,000 |
+| **Typical cast, s** (limit 0.42) | **1.10** | 1.42 | 1.69 | 1.70 | 2.35 | 3.89 |
+| 90%, s | 1.44 | 2.09 | 2.23 | 2.25 | 3.31 | 6.35 |
+| **Slowest 1%, s** | **1.87** | 2.64 | 2.82 | 2.87 | 4.69 | 13.2; 8.41 without the other late host |
+| Last, s | 159 | 147 | 167 | 163 | 55 | 37 |
+| A typical cast waits for a roster, ms | 165 | 288 | 414 | 414 | 488 | 1,019 |
+| for all deals and the reservation's commit | 376 | 458 | 486 | 490 | 751 | 1,085 |
+| for all confirmations | 151 | 166 | 175 | 175 | 241 | 373 |
+| for all releases, the evidence and the commit | 403 | 505 | 606 | 618 | 859 | 1,362 |
+| The least busy 90% of servers: computing | 9% | 21% | 34% | 37% | 47% | 49% |
+| network | 9% | 14% | 18% | 18% | 22% | 23% |
+| disk | 0% | 0% | 0% | 0% | 0% | 0% |
+| waiting for their hosts | 1% | 1% | 3% | 3% | 5% | 7% |
+| waiting for devices and other servers | 82% | 64% | 45% | 42% | 26% | 21% |
+| Idle: the busiest 10%; the leader | 65%; 60% | 36%; 59% | 29%; 50% | 27%; 51% | 8%; 49% | 10%; 43% |
+| CPU for a ballot in the servers + outside them, ms | 29 + 30 | 18 + 12 | 14.4 + 7.4 | 13.8 + 6.9 | 14.5 + 6.8 | 12.2 + 5.8 |
+| Why the slowest 1% were last | Own round trip 66% | Own round trip 30%; a roster 27% | Own round trip 27% | Own round trip 24% | A fallback or a second cluster 53% | A further connection 88% |
+
+The last casts are the reserve's members, who may leave after their deposit's proof, and whose receipts wait for a set.
+
+| Phase of run K | Half of the servers, s | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Start-up | 3.5 | 5.4 | 7.4 | Not traced; its loop was fast |
+| The same with the first check of the roll (run I) | 26 | 34 | 47 | A slower machine: 109 ms |
+| Key generation, from the first start | 22.4 | 22.5 | 23.1 | All wait for the same entries |
+| Close and decryption, from the grace's end | 3.4 | 3.4 | 3.5 | The same |
+
+| p50; p99, s | Before the faults | In the 3 s before the region's fault | During it | While it catches up | Around the leader's kill |
+| --- | --- | --- | --- | --- | --- |
+| I | 1.42; 2.64 | 1.65; **5.46** | 2.12; 4.21 for 8 s, then 1.76; 3.06 | 1.75; 2.91 | 1.57; 3.03 |
+| J | 1.87; 2.79 | 1.84; 3.89 | 1.68; 2.54 | 1.71; 2.66 | |
+| K | 1.10; 1.87 | 1.23; 3.66 | 1.33; 2.45 | 1.16; 2.08 | |
+
+In run I, over 1% of the casts of second 73 waited 59 s for a set.
+
+### What stands in the way
+
+- **A cast takes 2.6 times the limit, and the servers are 82% idle.** Waiting for the slowest member of a cluster already makes it 0.89 s. The other 0.2 s are the rounds' pacing, and shorter rounds cost every server CPU time.
+  Within twice the limit needs a cast that waits for nobody, as a deposit does. But a deposit is no receipt.
+- **The capacity is about 400,000 a minute at a p99 of 5 s, a third of the limit.** The ledger keeps up at 480,000, but bursts then saturate the slowest tenth of the machines.
+  A ballot takes 18 ms there against the limit's 10, and [no function has over 3%](../decisions/ballot-hot-paths.md#what-stands-in-the-way) of it. Neither rate was held for minutes.
+- **At 40,000 a minute, 29 ms a ballot** are mostly [each follower's 85 wake-ups a second](follower-second.md#what-stands-in-the-way).
+- **Casts whose gateway is killed** need [a second cluster](../decisions/failover-waits.md#what-stands-in-the-way) if their round trip exceeds 0.35 s.
