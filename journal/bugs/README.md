@@ -337,3 +337,4 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K511 | fixed: a restarted region fetched the ledger from the leader | tests/consensus/test_fetch_sources.py | [failover-waits](../decisions/failover-waits.md) |
 | K512 | fixed: an adoption deposed a coordinator whose opening was uncommitted | test_standby.py | [failover-waits](../decisions/failover-waits.md) |
 | K513 | fixed: each slow device delayed another cluster | test_lobby_rules.py | [failover-waits](../decisions/failover-waits.md) |
+| K520 | fixed before any release: in light traffic, fallbacks waited in a gateway's memory, and were lost with its region | test_deposit_backlog.py::test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic | [deposit-feedback](../decisions/deposit-feedback.md#one-rate-for-all-traffic) |

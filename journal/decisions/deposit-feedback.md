@@ -59,3 +59,19 @@ At 2,400 a minute, the code before the change had 269 receipts after 30 s, again
 says little. The median is still worse than with deposits off, at 4 to 17% more CPU time for a ballot. Servers that share a core also lose no capacity with a region.
 
 The starvation case of `benchmarks/standing_targets.py` counted 828 of 832, against 829 and 801 in two earlier runs. The other four were not traced.
+
+## One rate for all traffic
+
+**Problem (K520).** Nobody had repeated the rush of `benchmarks/standing_targets.py` since the limit of 8 a second. In it, half of 50 devices a second vanish, and then a region is killed.
+Far more than 8 casts a second stalled, so their fallbacks waited for up to 23 s on idle gateways. Those of the killed region were lost, if their members had left.
+
+The limit is now 35 a second at any traffic, which it already was from 42,000 casts a minute on. That deletes the share of the traffic, and leaves a slow system to the congestion signal.
+
+| | 8 a second, or 5% | 35 a second |
+| --- | --- | --- |
+| The rush: counted, seeds 82 and 83 | 1,834 of 1,841, and 1,840 in a run on a busy machine; 1,824 of 1,835 | 1,841; 1,835; and 1,816 of 1,816 with seed 84 |
+| Its `stay_p99_s` | Over 1% left without a proof. | 2.79; 2.69; 2.68 |
+| 8 servers on one core at 9,000 a minute, 30% leavers: receipts at 32 s, seeds 91 to 93 | 2,084; 2,430; 2,924 | 3,215; 3,045; 3,124 |
+
+We expected the overload to get worse, and it did not. Its six runs were simultaneous, on different cores, so they do not establish a gain either.
+A region's loss near the capacity was not measured again, and neither were the 200 machines. Of those runs, only the reference ballot's had a different limit.

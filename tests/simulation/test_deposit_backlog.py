@@ -148,11 +148,19 @@ def test_stalled_gateway_requests_no_early_deposit_before_the_reserves_proof(ele
 
 @pytest.mark.usefixtures("full_reserve")
 def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, monkeypatch):
-    monkeypatch.setattr(deposit_backlog, "MIN_RATE", len(election.world.hosts))
+    monkeypatch.setattr(deposit_backlog, "MAX_RATE", len(election.world.hosts))
     send_fallbacks(election, range(100, 124))
     for duration_s, expected_count in [(0.7, 10), (8, 18)]:
         election.world.run_for(duration_s)
         assert count_recorded_fallbacks(election) == expected_count
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic(election):
+    """K520: they waited in one gateway's memory, and were lost if it then failed."""
+    send_fallbacks(election, range(100, 140))
+    election.world.run_for(0.7)
+    assert count_recorded_fallbacks(election) == 40
 
 
 @pytest.mark.usefixtures("full_reserve")

@@ -50,9 +50,8 @@ class CastDriver:
         self._evidence = evidence
         self._on_capacity = on_capacity
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
-        traffic = environment.placement.traffic
         self.backlog = DepositBacklog(
-            context, environment.clock, traffic, self._recorder, is_congested, self._record_deposit
+            context, environment.clock, self._recorder, is_congested, self._record_deposit
         )
         self._recorder.subscribe(self.advance_voters)
 

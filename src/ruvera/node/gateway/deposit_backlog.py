@@ -4,7 +4,7 @@ Receiving a deposit costs one frame, but recording it costs about as much as a b
 that takes 2 s had its fallback recorded, a slow system would double its own load and stay slow. So
 a fallback that a peer cluster may still make unnecessary waits in memory, unverified, while the
 gateway is congested. Otherwise it is recorded if its device has left or is slow, or if the
-fallbacks stay a small share of the traffic. Just before the grace ends, all are recorded.
+fallbacks stay within MAX_RATE. Just before the grace ends, all are recorded.
 
 A deferral delays only the proof. See journal/decisions/deposit-feedback.md.
 """
@@ -18,16 +18,13 @@ from ruvera.node.context import NodeContext
 from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.node.token_bucket import TokenBucket
 from ruvera.protocol import frames
 from ruvera.runtime import ConditionalTimer
 
-# Fallbacks a second on all gateways together. More casts than this fill clusters within 2 s.
-MIN_RATE = 8.0
-TRAFFIC_SHARE = 0.05
-# That share of the planned peak. In a surge, each of their entries is work for every server.
+# Fallbacks a second on all gateways together, which is 5% of the planned peak. Each of their
+# entries is work for every server, but a fallback that waits in memory is lost with its gateway.
 MAX_RATE = 35.0
 BURST_S = 10 * PEER_TIMEOUT_S
 MIN_BURST_COUNT = 4
@@ -54,14 +51,12 @@ class DepositBacklog:
         self,
         context: NodeContext,
         clock: ElectionClock,
-        traffic: TrafficMeter,
         recorder: DepositRecorder,
         is_congested: Callable[[], bool],
         on_due: Callable[[int, frames.Deposit], None],
     ) -> None:
         self._context = context
         self._clock = clock
-        self._traffic = traffic
         self._recorder = recorder
         self._is_congested = is_congested
         self._on_due = on_due
@@ -129,6 +124,5 @@ class DepositBacklog:
             self._on_due(voter_index, deposit)
 
     def _compute_rate(self) -> float:
-        context, rate = self._context, max(MIN_RATE, TRAFFIC_SHARE * self._traffic.get_voter_rate())
-        gateway_count = max(1, len(context.replica.live_servers))
-        return min(rate, MAX_RATE, compute_max_deposit_rate(context.manifest)) / gateway_count
+        gateway_count = max(1, len(self._context.replica.live_servers))
+        return min(MAX_RATE, compute_max_deposit_rate(self._context.manifest)) / gateway_count
