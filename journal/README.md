@@ -57,6 +57,7 @@ Models wrote every review here; none is an expert audit.
 - [Evidence under lying peers](decisions/evidence-integrity.md)
 - [Bounding exposure](decisions/exposure-bound.md)
 - [Standby, claims, ticket lock, roster cache and decline stay](decisions/failover-mechanisms.md)
+- [The slowest 1% of casts around a failure](decisions/failover-waits.md)
 - [Fast failure detection against false suspicions](decisions/failure-detection.md)
 - [A device upgrades a fallback that the ledger lacks](decisions/fallbacks-without-a-reserve.md)
 - [One lobby rule in five lines](decisions/five-line-lobby.md)
@@ -199,6 +200,7 @@ Models wrote every review here; none is an expert audit.
 - [Tests on real processes after the old lobby's deletion](reviews/old-lobby-process-tests.md)
 - [The tests of the deleted lobby](reviews/old-lobby-tests.md)
 - [The unit tests of the deleted lobby](reviews/old-lobby-unit-tests.md)
+- [Outside check of release 0.6.0](reviews/outside-check-0.6.md)
 - [Outside check of the speed work of 0.6.0](reviews/outside-check-speed-0.6.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)

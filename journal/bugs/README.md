@@ -325,6 +325,8 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K434 | fixed: a new leader left old ticks uncommitted, which put a false outage on the certificate | test_pending_ticks.py | [k434-pending-ticks](k434-pending-ticks.md) |
 | K435 | fixed, in the monitor: it missed a restored disk whose dropped entries do not decode | seed 42000156 of `trustees` | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
 | K436 | open (xfail): the grace runs while a malicious server of a bare quorum stores no deposit | test_too_few_holders.py | [k436-too-few-holders](k436-too-few-holders.md) |
+| K437 | no bug of the product: slow monotonic clocks add up to a pause, whose extension window exceeds the scenario's timeout | seed 42000872 of `honest --mirror` | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
+| K438 | fixed, in the monitor: it did not allow for the receipt of a set that a waiver had lost | test_campaign.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
 | K450 | fixed: three messages named `ruvera trustee` instead of `ruvera trustee run` | test_deposit_servers.py; test_recovery_with_trustees.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
 | K451 | fixed: `cancel withdraw` read as if there had been no request | tests/admin/test_decision_commands.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
 | K465, K466 | fixed before any release: a false queue outlasted the grace, on a device with a slow clock or after a referral to an accomplice | tests/simulation/test_lying_gateway.py | [k465-false-queue-and-slow-clock](k465-false-queue-and-slow-clock.md) |

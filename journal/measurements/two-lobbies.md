@@ -70,3 +70,9 @@ python -m benchmarks.virtual_latency trace.csv --servers 8 --window-s 1 180
 
 **99.0% go through peer clusters**, against a target of 98% and the model's 98.5 to 99.0%. The real runs above have lower shares at 200 and 1,400. They are short, so the first reserve, the faster turnover
 before the close and the last stragglers weigh more, and their cores were shared. We did not separate those causes.
+
+## The release
+
+The cases ran again on a machine with a load of about 50: seed 81 at 950f0ac1, and seed 82 at 01dad48a from 1,400 a minute on. [Performance](../../docs/performance.md#members-who-leave) has the results.
+At 20 and 35 casts a minute, `stay_p99_s` was 3.45 and 3.20, and 3.42 and 3.11 when repeated with a higher priority. With about 100 casts that is nearly the slowest one; we did not trace it.
+The starvation's three uncounted members stayed 3.5 to 7.5 s, and left without a proof. The rush found [K520](../decisions/deposit-feedback.md#one-rate-for-all-traffic).
