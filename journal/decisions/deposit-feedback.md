@@ -74,4 +74,4 @@ The limit is now 35 a second at any traffic, which it already was from 42,000 ca
 | 8 servers on one core at 9,000 a minute, 30% leavers: receipts at 32 s, seeds 91 to 93 | 2,084; 2,430; 2,924 | 3,215; 3,045; 3,124 |
 
 We expected the overload to get worse, and it did not. Its six runs were simultaneous, on different cores, so they do not establish a gain either.
-A region's loss near the capacity was not measured again, and neither were the 200 machines. Of those runs, only the reference ballot's had a different limit.
+A region's loss near the capacity was not measured again, and neither were the 200 machines. Those runs had a lower limit wherever they had under 42,000 casts a minute.

@@ -118,7 +118,7 @@ The trace was `40000:50 150000:30 270000:30 330000:30 400000:30 500000:20 40000:
 | G: as B, seed 61007 | 1.58; 2.82 | 1.93; **8.38** | 2.29; 3.82 | 2.76; 4.97 | 2.01; **5.34** |
 | H: as E, seed 61008 | 1.82; **3.43** | 2.34; **5.63** | 2.24; 3.52 | 2.17; 3.42 | |
 
-- **The leader is no longer the limit.** It stays a third idle at any load. The capacity is about 320,000 a minute, where the busiest tenth of the machines run out of CPU.
+- **The leader is no longer the limit.** It stays a third idle at any load of run F, and 17% while a region catches up. The capacity is about 320,000 a minute, where the busiest tenth of the machines run out of CPU.
 - In run G the slowest 1% of the casts before the kill took 43 s: every gateway had filled the reserve's shortfall by itself, and those members waited for a set.
 - Run H's machines needed 69 s to start, so its devices began 12 s late and in one burst. We report its casts from second 25 on.
 - These machines use about 50 ms a second without any traffic, so 15 of the 34 ms outside the servers at 38,000 a minute are no packets.
@@ -128,7 +128,7 @@ Only 200 separate machines have the cores for either.
 
 ## The release
 
-Runs I to L were at d6cbeba7, which lacks only the fix of K434. A fourth set of machines had a median loop of 78 to 82 ms, against 97 to 113 in runs F to H, and 40 device hosts.
+Runs I to L were at d6cbeba7, which lacks the fixes of K434 and K520. A fourth set of machines had a median loop of 78 to 82 ms, against 97 to 113 in runs F to H, and 40 device hosts.
 **So most of the gain in CPU time since run F may be the machines'.** The code's own gain was [6%](../decisions/ballot-hot-paths.md) for a ballot, and [2 ms a second](follower-second.md) for a server.
 
 | Run | Trace | Faults | Count |
@@ -138,7 +138,7 @@ Runs I to L were at d6cbeba7, which lacks only the fix of K434. A fourth set of 
 | K | `40000:90 150000:15 300000:300 330000:280 40000:45`, seed 71009 | The largest region paused at 60 s for 10 s | Exact, 3,150,546 |
 | L | `60000:6 250000:9 420000:30 500000:45`, seed 71010 | None | **Not compared,** 623,171 |
 
-Everyone connected had a receipt in runs I to K. In run L two device hosts lost 27% and 41% of their time to their own hosts. One ran about a minute late, 1,618 of its devices were told "closed",
+Everyone connected had a receipt in runs I to K. In run L two device hosts lost 27% and 41% of their time to their own hosts. The first ran about a minute late, 1,620 of its devices were told "closed",
 and we fetched the reports before it had finished. Run L's rates omit that host's 2.5%.
 
 | Casts a minute | 39,000 (K) | 145,000 (I) | 295,000 (K) | 324,000 (K) | 402,000 (L) | 480,000 (L) |
@@ -149,10 +149,10 @@ and we fetched the reports before it had finished. Run L's rates omit that host'
 | 90%, s | 1.44 | 2.09 | 2.23 | 2.25 | 3.31 | 6.35 |
 | **Slowest 1%, s** | **1.87** | 2.64 | 2.82 | 2.87 | 4.69 | 13.2; 8.41 without the other late host |
 | Last, s | 159 | 147 | 167 | 163 | 55 | 37 |
-| A typical cast waits for a roster, ms | 165 | 288 | 414 | 414 | 488 | 1,019 |
-| for all deals and the reservation's commit | 376 | 458 | 486 | 490 | 751 | 1,085 |
-| for all confirmations | 151 | 166 | 175 | 175 | 241 | 373 |
-| for all releases, the evidence and the commit | 403 | 505 | 606 | 618 | 859 | 1,362 |
+| A typical cast waits for a roster, ms | 165 | 288 | 414 | 414 | 490 | 1,056 |
+| for all deals and the reservation's commit | 376 | 458 | 486 | 490 | 752 | 1,082 |
+| for all confirmations | 151 | 166 | 175 | 175 | 242 | 374 |
+| for all releases, the evidence and the commit | 403 | 505 | 606 | 618 | 862 | 1,366 |
 | The least busy 90% of servers: computing | 9% | 21% | 34% | 37% | 47% | 49% |
 | network | 9% | 14% | 18% | 18% | 22% | 23% |
 | disk | 0% | 0% | 0% | 0% | 0% | 0% |
@@ -160,9 +160,9 @@ and we fetched the reports before it had finished. Run L's rates omit that host'
 | waiting for devices and other servers | 82% | 64% | 45% | 42% | 26% | 21% |
 | Idle: the busiest 10%; the leader | 65%; 60% | 36%; 59% | 29%; 50% | 27%; 51% | 8%; 49% | 10%; 43% |
 | CPU for a ballot in the servers + outside them, ms | 29 + 30 | 18 + 12 | 14.4 + 7.4 | 13.8 + 6.9 | 14.5 + 6.8 | 12.2 + 5.8 |
-| Why the slowest 1% were last | Own round trip 66% | Own round trip 30%; a roster 27% | Own round trip 27% | Own round trip 24% | A fallback or a second cluster 53% | A further connection 88% |
+| Why the slowest 1% were last | Own round trip 66% | Own round trip 30%; a roster 27% | Own round trip 27% | Own round trip 24% | A fallback or a second cluster 52% | A late device host 55%; without it, a further connection 88% |
 
-The last casts are the reserve's members, who may leave after their deposit's proof, and whose receipts wait for a set.
+In runs I and K, the last casts are the reserve's members, who may leave after their deposit's proof, and whose receipts wait for a set.
 
 | Phase of run K | Half of the servers, s | 90% | Last | Why the last was last |
 | --- | --- | --- | --- | --- |

@@ -178,7 +178,7 @@ It ran none of those that others changed. No test file was deleted.
 ### A test that could not fail
 
 `test_voter_whose_gateway_claims_a_queue_near_the_close_is_counted` passed without its fix, since the honest session behind the forged frames closed the connection. Its gateway now keeps the cast, and all three cases fail without the fix.
-The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_only_sends_heartbeats` from 200 s to a third of the grace, which is [K465](../bugs/k465-false-queue-and-slow-clock.md)'s fix. Nobody else has checked these two.
+The reviewer also changed the queued case of `test_client_leaves_a_gateway_that_only_sends_heartbeats` from 200 s to a third of the grace, which is [K465](../bugs/k465-false-queue-and-slow-clock.md)'s fix. [Another model](#the-last-changes) checked these two.
 
 ### A wrong verdict
 
@@ -205,3 +205,17 @@ It hid a real bug, [K434](../bugs/k434-pending-ticks.md), which its author found
 - K267's expected failure passes, with a stored time instead of a patched clock, and also counts both tabs' takeovers.
 - The page's test of an early connection waits for the preparation before it advances its fake clock. Its assertions are unchanged.
 - The paper counts of several questions; the mutant `attestation_without_join`, which follows its call; the model's rule for restorations, with two more mutants.
+
+## The last changes
+
+The model that [reviewed the last fixes](last-review-0.6.md#the-review-of-the-last-fixes) read these. It ran the tests of the first four rows, except `test_deposit_commands.py`.
+
+| Change | Verdict |
+| --- | --- |
+| The two tests of a false queue (93b37e6a) | Stricter: the device must leave sooner, and no honest session helps it. The new test of a referral misses an accomplice with a late heartbeat. |
+| `test_deposit_rules.py` (23366ee8) | As strict. It asserts the same names on the function that the status used to call. |
+| `test_deposit_commands.py` (23366ee8) | As strict. It shortens the new delay and waits for it, and then asserts the same output. `test_awaited_trustees.py` pins the real delay. |
+| The rate's test patches `MAX_RATE` instead of `MIN_RATE` (10c50f9b) | As strict: the same rate and the same counts. |
+| The monitor excuses a receipt of a lost set (920c7122) | **Weaker, and accepted**, since the documents say that `--without-trustees` can drop a released set. It needs a waiver, a set that is neither open nor restored, and a receipt before a recovery's end. It does not ask whether that recovery had the waiver, or whether a restoration was possible; directed tests cover restorations. |
+| The independent check of recoveries (1ce928ff) | Stricter: the old search for "recover" could not fail. It trusts the certificate's own `ledger_size`, and compares only the number of recoveries. `ruvera certificate` must still exit with one exact status. |
+| The certificate lists each recovery "before the decryption" (f7a83148) | **The sentence is weaker, and the product is unchanged**: 0.5.0's certificate also ends at the result. A later recovery cannot change the total. |
