@@ -170,6 +170,7 @@ Models wrote every review here; none is an expert audit.
 - [The lobby's remaining targets](measurements/lobby-targets.md)
 - [Figures on one machine](measurements/one-machine-figures.md)
 - [Real power loss](measurements/power-loss.md)
+- [The final measurements of release 0.6.0](measurements/release-0.6.md)
 - [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)
 - [Vector ballots and the standing cluster at the peak, on 8 servers](measurements/standing-cluster-at-peak.md)
 - [The standing cluster on 200 servers](measurements/standing-cluster-on-200-servers.md)

@@ -11,14 +11,14 @@
 2. Without spare CPU, members who leave early stay uncounted: [about 40% on one saturated core](decisions/failover-waits.md#what-stands-in-the-way).
    200 processes on a contended host collapsed in one of three [runs](measurements/release-0.6.md), where 0.5.0 did not; the cause is unknown.
    Near the capacity, a region's loss costs up to 0.8 s more at p99 with deposits than without.
-3. The reserve's members wait up to 170 s for a receipt at any load, which makes p99.9 worse than 0.5.0's. At 6 casts a minute, 3% of the receipts take over five minutes.
+3. The reserve's members wait up to 170 s for a receipt at any load, which makes p99.9 worse than 0.5.0's. In the last minute, over 1% of 5,000 casts a minute wait 15 s. At 6 casts a minute, 3% of the receipts take over five minutes.
 4. [Capacity](measurements/where-the-time-goes.md#what-stands-in-the-way) misses 500,000 a minute and the targets for CPU time. Untried: sessions and coordinators in workers,
    entries in columns, relayed load reports, and a standby that can submit its cluster's opening. Read barriers are quadratic when all servers are asked for the result.
    Not run: 400,000 a minute for more than 30 s, and a partition or a loss of power on 200 machines.
 5. The bugs of malicious servers and slow disks in the known issues: K21, K25, K26, K31 to K33, K187, K224, K255, K271, K280 and K299.
 6. [Two fixes are incomplete](reviews/last-review-0.6.md#the-review-of-the-last-fixes): K466 against an accomplice with a late heartbeat, and K467 for `f` of 8 or more.
    The model checker has no time and no cryptography. Most browser tests use a patched lobby. Safari, phones, SSH and systemd are untested.
-7. Device frames are 15% over their targets, which lie below [their floor](decisions/ballot-bytes-and-proofs.md). Python 3.14 waits for a [binding](decisions/secp256k1-binding.md).
+7. A yes/no ballot's frames are 10% over their target, which lies below [their floor](decisions/ballot-bytes-and-proofs.md). Python 3.14 waits for a [binding](decisions/secp256k1-binding.md).
 8. Evidence: bound the memory of encoding a large set near a bare quorum.
 9. Texts: a restarted trustee briefly says that it generates the election key, and `fleet merge` prints all of P2 although it reads no server's files.
 

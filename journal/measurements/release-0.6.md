@@ -146,3 +146,15 @@ ruvera verify record  # Pinned to one core; wall time, with start-up.
 
 Each feed counted 8,003 clusters on all 200 servers, under one root and in one term. Each `make test-fast` passed 2,507
 Python tests, with 2 expected failures, and 415 TypeScript tests.
+
+## The reference ballot before the last minute
+
+All casts of the preceding runs fell into the last minute, when the reserve is replaced every 15 s. So we repeated them with `--step 5000:50 --seed 71004 --return-delay-s 3` and `--close-s 115`,
+alternating with the commit that has [K520's fix](../decisions/deposit-feedback.md#one-rate-for-all-traffic). P1 to P8 held in all six runs.
+
+| Commit | p50 | p99 | p99.9 | Stay p99 | Peer share | Server CPU, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| ec1e60ff | 1.12; 1.12; 1.17 | 2.26; 2.30; 2.51 | 126 | 2.15; 2.14; 2.42 | 99.3 to 99.4% | 39.0; 40.5; 39.7 |
+| 797a327f | 1.11; 1.20; 1.12 | 2.31; 2.56; 2.27 | 126 | 2.15; 2.36; 2.14 | 99.3 to 99.4% | 38.6; 42.4; 38.6 |
+
+The target of 3 s is thus met, except in the last minute. The fix costs nothing measurable here.

@@ -131,6 +131,8 @@ class DepositMonitor:
             for voter in voters:
                 sums_by_voter[voter].append(cluster.cluster_id)
         for set_id, open_set in self.sets.items():
+            if set_id not in self._released_ids and self._is_set_dropped(open_set):
+                continue  # Its sum does not exist. It is checked again if it is restored.
             members = (self.deposits[member.digest] for member in open_set.members)
             count = sum(
                 item.frame.public.is_exclusive and not has_known_sum(item.voter_index, set_id)
