@@ -40,12 +40,13 @@ Ten casts a second, and three more a second by members who leave after 3 s. The 
 | --- | --- | --- | --- | --- | --- | --- |
 | `fail_regions_of_200_servers` | The leader's region is killed, and returns with 15 empty and 10 old disks. The next leader's region is cut off for 18 s. 41 servers pause. The leader is wiped at the close. | 80d1343a | 1,496 | 1,246 | 171 s | Pass |
 | | | 7ff94f75 | 1,402 | 1,374 | 70 s | Pass |
+| | | b131d98f | 1,469 | 1,440 | 89 s | Pass |
 | `recover_200_servers_across_close` | All are killed 8 s before the closing time. 120 recover, and 80 never return. | f884ef06 | 534 | 503 | 154 s | Pass |
 | | | 7ff94f75 | 530 | 494 | 147 s | Pass |
 
 Casts include second devices, and 3% that vanish inside a cluster. In the first run the driver competed with the servers for cores: proofs took 5 to 18 s, and about 200 members
 left without one, uncounted. It had its own core afterwards. In the second run, all 98 members who left after 3 s without a receipt were counted, and the median cast took 1 to 2 s,
-but 9 to 11 s while 50 servers restarted on 12 cores.
+but 9 to 11 s while 50 servers restarted on 12 cores. In the third, 106 of 109 such members were counted. The other three cast during that restart, and left before their devices had sent a deposit.
 
 ## Round 2, on the frozen product
 
@@ -109,6 +110,41 @@ Up to two servers and two trustees at a time were cut off, paused, killed, wiped
 
 In `restore_sets_after_recovery`, a recovery without the trustees dropped two sets, and both were restored. The uncounted proofs there are of the dropped deposits that were in no set.
 
+## Round 3, after the last change
+
+b131d98f records fallback deposits at a higher rate (K520). These scenarios ran again on it, with new seeds; the other ones did not.
+
+| Scenario | Casts | Counted online | Left | Verdict |
+| --- | --- | --- | --- | --- |
+| `chaos`, 8 casts a second | 432 | 424 | 36, 35, 36 | Pass |
+| `chaos`, with a recovery | 413 | 388 | 47, 28, 28 | Pass |
+| `chaos`, the reference ballot | 195 | 186 | 52, 42, 49 | Pass |
+| `chaos`, 0.7 casts a second | 47 | 46 | 44, 42, 43 | Pass |
+| `kill_random_processes` | 413 | 406 | 14, 14, 14 | Pass |
+| `leave_beside_faulty_servers_and_trustees` | 225 | 218 | 155, 148, 148 | Pass |
+| `leave_beside_faulty_trustees` | 116 | 116 | 103, 103, 103 | Pass |
+| `recover_with_pending_deposits` | 54 | 44 | 51, 40, 41 | Pass |
+| `restore_sets_after_recovery` | 208 | 180 | 60, 60, 35 | Pass |
+| `kill_all_across_close` | 692 | 671 | | Pass |
+| `kill_and_pause_leaders` | 692 | 670 | | Pass |
+| `recover_bare_majority_after_close` | 692 | 676 | | Pass |
+| `recover_while_open` | 692 | 674 | | Pass |
+| `amend_under_faults` | 1,164 | 1,103 | | Pass |
+| `cancel_and_recover_older_disks` | 289 | Cancelled | | Pass |
+| `encrypt_paper_with_trustee_key` | 190 | 136 | 29, 29, 29 | Pass |
+| `kill_and_pause_workers` | 107 | 107 | | Pass |
+| `lose_all_disks_with_pending_deposits` | 42 | 42 | 41, 41, 41 | Pass |
+| `lose_disks` | 723 | 707 | | Pass |
+| `partition_across_close_and_grace` | 723 | 707 | | Pass |
+| `pause_all_across_close` | 279 | 276 | | Pass |
+| `publish_paper_after_recovery` | 278 | 222 | 15, 12, 12 | Pass |
+| `recover_and_drop_receipts` | 145 | 79 | | Pass |
+| `recover_old_disks_after_result` | 343 | 337 | | Pass |
+| `replace_every_disk_with_pending_deposits` | 32 | 32 | 31, 31, 31 | Pass |
+| `restore_all_after_members_left` | 65 | 65 | 64, 64, 64 | Pass |
+| `run_equivocating_leader` | 723 | 707 | | Pass |
+| `waive_paper_across_restart` | 278 | 227 | 16, 16, 16 | Pass |
+
 ## Round 1
 
 | Commit | Elections | Outcome |
@@ -150,4 +186,4 @@ The threat model said that the certificate lists each recovery, and is corrected
 - A fragment's stored Merkle proof, and decoding from fragments. The checker only encodes.
 - A cancellation or paper totals that a recovery drops while no trustee has them, and a reissue that clears a mark.
 - A member who leaves without a proof is not required to be counted while servers fail.
-- Round 2 ran each scenario once, and left the test suite's malicious leader to the test suite.
+- Rounds 2 and 3 ran each scenario once, and left the test suite's malicious leader to the test suite.
