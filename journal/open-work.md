@@ -16,7 +16,7 @@
    entries in columns, relayed load reports, and a standby that can submit its cluster's opening. Read barriers are quadratic when all servers are asked for the result.
    Not run: 400,000 a minute for more than 30 s, and a partition or a loss of power on 200 machines.
 5. The bugs of malicious servers and slow disks in the known issues: K21, K25, K26, K31 to K33, K187, K224, K255, K271, K280 and K299.
-6. [Two fixes are incomplete](reviews/last-review-0.6.md#the-review-of-the-last-fixes): K466 against an accomplice with a late heartbeat, and K467 for `f` of 8 or more.
+6. [K467's fix is incomplete](reviews/last-review-0.6.md#the-review-of-the-last-fixes) for `f` of 8 or more, with a strict expected failure. K466's case of a late heartbeat has a test only for the Python device.
    The model checker has no time and no cryptography. Most browser tests use a patched lobby. Safari, phones, SSH and systemd are untested.
 7. A yes/no ballot's frames are 10% over their target, which lies below [their floor](decisions/ballot-bytes-and-proofs.md). Python 3.14 waits for a [binding](decisions/secp256k1-binding.md).
 8. Evidence: bound the memory of encoding a large set near a bare quorum.

@@ -9,6 +9,9 @@ A gateway that claims a queue holds a cast until the device's timeout, which was
 
 The tests are the last two of `tests/simulation/test_lying_gateway.py`. All four cases failed before.
 
+**K466's first fix was incomplete.** A device overwrote the referral's flag when a connect started, even if it then cancelled that connect, so one late heartbeat made the accomplice count.
+Both devices now keep the flag with the pending connect, and copy it when the gateway is replaced. Two further cases, with a heartbeat gap of 7.2 s, failed before. They run only the Python device.
+
 **The older test of a false queue asserted nothing.** It passed with a fixed timeout of 200 s, since the honest session behind the forged heartbeats closed the connection.
 The false gateway now ends that session. All three cases then fail with the fixed timeout.
 

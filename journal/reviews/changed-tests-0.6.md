@@ -212,7 +212,7 @@ The model that [reviewed the last fixes](last-review-0.6.md#the-review-of-the-la
 
 | Change | Verdict |
 | --- | --- |
-| The two tests of a false queue (93b37e6a) | Stricter: the device must leave sooner, and no honest session helps it. The new test of a referral misses an accomplice with a late heartbeat. |
+| The two tests of a false queue (93b37e6a) | Stricter: the device must leave sooner, and no honest session helps it. The new test of a referral missed an accomplice with a late heartbeat, and has since gained the reviewer's two cases for it. |
 | `test_deposit_rules.py` (23366ee8) | As strict. It asserts the same names on the function that the status used to call. |
 | `test_deposit_commands.py` (23366ee8) | As strict. It shortens the new delay and waits for it, and then asserts the same output. `test_awaited_trustees.py` pins the real delay. |
 | The rate's test patches `MAX_RATE` instead of `MIN_RATE` (10c50f9b) | As strict: the same rate and the same counts. |

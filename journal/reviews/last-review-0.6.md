@@ -10,8 +10,8 @@ It found no lost receipt, wrong count or leaked ballot.
 | ID | Finding | State | Test |
 | --- | --- | --- | --- |
 | [K465](../bugs/k465-false-queue-and-slow-clock.md) | A device with a slow clock waited for 200 s in a false queue, and its timely member was not counted. | Fixed in both devices, at the cost of more handshakes in a long overload. | `test_lying_gateway.py` |
-| K466 | A false queue tripled its timeout by a referral to an accomplice. | [Partly fixed](#the-review-of-the-last-fixes). | The same |
-| [K467](../bugs/k467-flood-through-relays.md) | One follower could fill the leader's queue through relays or batchers. No honest entry committed for 25 s, and the honest leader was deposed. | Fixed. | `test_censorship.py` |
+| K466 | A false queue tripled its timeout by a referral to an accomplice. | Fixed in both devices, after [a second review](#the-review-of-the-last-fixes). | The same |
+| [K467](../bugs/k467-flood-through-relays.md) | One follower could fill the leader's queue through relays or batchers. No honest entry committed for 25 s, and the honest leader was deposed. | Fixed for `f` up to 7, with an expected failure for a larger `f`. | `test_censorship.py` |
 | K468 | Since 3891b161 the ledger can refuse a restoration, and its trustee then refuses the next set. With one other trustee lost, 0 of 15 deposits are counted, where 12 were. | A [stated limit](../decisions/restoration-and-the-reserve.md). Without that loss, 15 are counted instead of 12. | `test_dropped_sets.py` |
 | [K469](../bugs/k469-held-fallbacks-and-the-reserve.md) | The reserve's size omits the fallbacks that congested gateways hold. Of 600 members whose queue outlasted the grace, 100 had a deposit's proof and were not counted. | **Open.** | An expected failure in `test_deposit_backlog.py` |
 
@@ -67,11 +67,11 @@ Another model, which wrote none of the code, read the fixes above and K520's. It
 | Fix | Verdict |
 | --- | --- |
 | K465 (93b37e6a) | It holds in both devices. No clock and no stated closing time can raise the remaining time above the grace. |
-| K466 (93b37e6a) | **Incomplete.** A device forgets the referral when it starts another connection, even one that it then cancels. An accomplice that sends one heartbeat 0.2 s late thus triples the timeout. Both cases of the fix's test then end without a deposit. The page has the same lines, but was not run. |
+| K466 (93b37e6a) | **Incomplete, and since fixed.** At that commit, a device forgets the referral when it starts another connection, even one that it then cancels. An accomplice that sends one heartbeat 0.2 s late thus triples the timeout. Both cases of the fix's test then end without a deposit. The page has the same lines, but was not run. |
 | K467 (5d75a951) | It holds for `f` up to 7, and the default is at most 4. Each share can be exceeded by one payload of 272 KB, so `f` of 8 or more can still fill the queue's 32 MiB. That was shown on the queue alone. |
 | K520 (10c50f9b) | It holds. The limit only rises, and a recorded fallback passes the same checks. Each gateway has an equal share of the 35 a second, so one with more than its share of the stalled casts still holds some in memory. |
 
-For K466, keep the flag with the connection attempt, and adopt it when the gateway changes. With that patch, both cases passed in the Python device.
+For K466, both devices now keep the flag with the connection attempt, and adopt it when the gateway changes, as this review proposed. Its reproduction passes in `test_lying_gateway.py`. The page has the same change, but no test of this case.
 
 The review ran six test files of these changes: 144 tests passed, with 2 expected failures. It ran no browser, no real server process and no random seeds.
 It also compared the figures for 200 machines and for members who leave with the runs' outputs. The waits and causes of [run L](../measurements/where-the-time-goes.md#the-release) omitted a second device host without saying so, and are corrected.

@@ -1,6 +1,6 @@
 """Followers depose a leader that ignores their submissions, and no other."""
 
-from itertools import count
+from itertools import count, product
 
 import pytest
 from msgspec.structs import replace
@@ -140,8 +140,18 @@ def test_flood_through_relays_starves_no_submission():
     assert cluster.find_leader() == leader
 
 
-@pytest.mark.parametrize("fault_limit", [1, 2, 4])
-@pytest.mark.parametrize("payload_size", [8, 16 * 1024])
+SHARE_OVERRUN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K467: has_capacity ignores the payload's size"
+)
+
+
+@pytest.mark.parametrize(
+    ("fault_limit", "payload_size"),
+    [
+        *product([1, 2, 4], [8, 16 * 1024]),
+        pytest.param(16, MAX_PAYLOAD_BYTES, marks=SHARE_OVERRUN_BUG),
+    ],
+)
 def test_malicious_and_forwarding_senders_leave_room_in_the_queue(fault_limit, payload_size):
     queue, numbers = SubmissionQueue(fault_limit), count()
     for sender in (FORWARDING_SENDER, *range(fault_limit)):

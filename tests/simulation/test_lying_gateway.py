@@ -22,16 +22,18 @@ from tests.simulation.harness.scenarios import add_voters, assert_counted, withh
 GATEWAY = 2
 
 
-def claim_queues(monkeypatch, servers):
+def claim_queues(monkeypatch, servers, heartbeat_gaps_s=None):
     """Make `servers` answer a Hello only with a queue's heartbeats.
 
     The honest session ends first, since its timeouts would otherwise redirect the device.
+    `heartbeat_gaps_s` maps a server and a heartbeat's index to the delay after it, by default 1 s.
     """
     deliver_to_server = DeviceSocket.deliver_to_server
 
-    def send_heartbeats(socket):
+    def send_heartbeats(socket, index=0):
         socket.send_to_device(encode(Waiting(2000, False, WaitReason.QUEUED)))
-        socket.host.world.schedule(1, send_heartbeats, socket)
+        gap_s = (heartbeat_gaps_s or {}).get((socket.host.index, index), 1)
+        socket.host.world.schedule(gap_s, send_heartbeats, socket, index + 1)
 
     def withhold_hello(socket, data):
         if socket.host.index in servers and isinstance(frame := decode_device_frame(data), Hello):
@@ -147,14 +149,16 @@ def test_voter_with_a_slow_clock_whose_gateway_claims_a_queue_is_counted(
 
 
 @pytest.mark.parametrize("server_count", [9])
+@pytest.mark.parametrize("heartbeat_gap_s", [1, 7.2])
 @pytest.mark.parametrize(
     ("grace_s", "referral_delay_s", "clock_offset_s"), [(30, 1, 0), (260, 80, -3600)]
 )
 def test_voter_who_is_referred_to_a_second_false_queue_is_counted(
-    election, monkeypatch, grace_s, referral_delay_s, clock_offset_s
+    election, monkeypatch, grace_s, referral_delay_s, clock_offset_s, heartbeat_gap_s
 ):
+    """A gap of 7.2 s starts a failover, which the accomplice's next heartbeat cancels."""
     accomplice = GATEWAY + 1
-    claim_queues(monkeypatch, [GATEWAY, accomplice])
+    claim_queues(monkeypatch, [GATEWAY, accomplice], {(accomplice, 1): heartbeat_gap_s})
     election.schedule_close(2)
     with restrict_gateways(election, [GATEWAY]):
         [device] = add_voters(election, 1, region=GATEWAY, clock_offset_s=clock_offset_s)

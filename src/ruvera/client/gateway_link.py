@@ -72,7 +72,7 @@ class GatewayLink:
         self.is_gateway_busy = False
         self._preferred_servers: list[ServerInfo] = []
         self._queueing_servers: set[str] = set()
-        self._was_referred = self._was_queued = False
+        self._was_referred = self._is_connect_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
         self._servers, self._next_server = servers, next(servers)
         self._candidates: list[ServerInfo] = []
@@ -152,6 +152,7 @@ class GatewayLink:
                 await self._close_gateway("no frame arrived in time")
                 self.gateway, self._connect_task = self._connect_task.result(), None
                 self._last_region = self.gateway.server.region
+                self._was_referred = self._is_connect_referred
                 self._restore_hedges(self.gateway.server)
                 return None
             if self._interrupt.done():
@@ -199,7 +200,7 @@ class GatewayLink:
         if self._connect_task is None:
             self._candidates = self._preferred_servers.copy()
             servers = chain(self._preferred_servers, self._iterate_candidates())
-            self._was_referred, self._preferred_servers = bool(self._preferred_servers), []
+            self._is_connect_referred, self._preferred_servers = bool(self._preferred_servers), []
             self._connect_task = asyncio.create_task(
                 run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
             )

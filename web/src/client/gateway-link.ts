@@ -57,6 +57,7 @@ export class GatewayLink {
   #preferredServers: Server[] = [];
   #lastRegion?: number;
   #wasReferred = false;
+  #isConnectReferred = false;
   #wasQueued = false;
   readonly #queueingServers = new Set<string>();
   #progressMs = Infinity;
@@ -118,6 +119,7 @@ export class GatewayLink {
     } else if (this.#nextConnection) {
       [this.connection, this.#nextConnection] = [this.#nextConnection, connection];
       this.#lastRegion = this.connection.server.region;
+      this.#wasReferred = this.#isConnectReferred;
       this.#cancelConnect();
       this.recordProgress();
     } else if (connection && !connection.isOpen) {
@@ -174,7 +176,7 @@ export class GatewayLink {
 
   #connectToNextServer(): void {
     if (this.#connecting) return;
-    this.#wasReferred = this.#preferredServers.length > 0;
+    this.#isConnectReferred = this.#preferredServers.length > 0;
     // Abandoned failovers advance the rotation too, and may have brought it back to that region.
     this.rotation.skipServer(this.#lastRegion);
     void this.#connect();
