@@ -219,3 +219,11 @@ The model that [reviewed the last fixes](last-review-0.6.md#the-review-of-the-la
 | The monitor excuses a receipt of a lost set (920c7122) | **Weaker, and accepted**, since the documents say that `--without-trustees` can drop a released set. It needs a waiver, a set that is neither open nor restored, and a receipt before a recovery's end. It does not ask whether that recovery had the waiver, or whether a restoration was possible; directed tests cover restorations. |
 | The independent check of recoveries (1ce928ff) | Stricter: the old search for "recover" could not fail. It trusts the certificate's own `ledger_size`, and compares only the number of recoveries. `ruvera certificate` must still exit with one exact status. |
 | The certificate lists each recovery "before the decryption" (f7a83148) | **The sentence is weaker, and the product is unchanged**: 0.5.0's certificate also ends at the result. A later recovery cannot change the total. |
+
+Another model, which wrote none of them, read the following changes and ran their tests.
+
+| Change | Verdict |
+| --- | --- |
+| `check_sums` skips a dropped set that no trustee released (d80b6220, K521) | **Weaker, and accepted**: the failure was the monitor's. In seed 44000086 that set had one of three confirmations, and no trustee computed a partial sum, so `k - 1` malicious ones cannot obtain its sum. The seed's final state fails again if the set is marked as released or as restored. Each set is still checked when it opens, and the planted bugs are still found. A dropped set with `t` confirmations is skipped too until a trustee submits a release, which is wider than needed. |
+| Two cases of a late heartbeat (309846c7, K466) | Stricter. Both fail without the fix, and the older cases are unchanged. The page has the equivalent change, but no test of it. |
+| Expected failures for K467 (309846c7), K530 and K531 (bbe140f7) | New and strict, and no monitor changed. The two seeds accept only the report of one named voter. The review did not trace their causes. |
