@@ -4,7 +4,8 @@
 
 ## Next, worst first
 
-1. Four bugs leave timely members uncounted, without a receipt. Each has a strict expected failure.
+1. Trace [K532 and K533](reviews/standing-cluster-seeds.md#after-the-last-fixes), two seeds whose deposits were not counted after a recovery.
+   Four further bugs leave timely members uncounted, without a receipt. Each has a strict expected failure.
    - [K469](bugs/k469-held-fallbacks-and-the-reserve.md), with honest servers: the reserve omits the fallbacks that congested gateways hold. Let load reports state their number.
    - [K436](bugs/k436-too-few-holders.md): the grace runs while a malicious server of a bare quorum stores no deposit.
    - [K531](bugs/k530-last-seeds.md): such a server delays the grace's first entry, and gateways admit nobody meanwhile. That page also has K530, an error of the monitor.

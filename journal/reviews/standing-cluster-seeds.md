@@ -57,6 +57,19 @@ All ran with `--seed 41` on a draft of 23366ee8, and found nothing. The fuzzer h
 | 30,000 | `set-evidence`, `voter-inputs` |
 | 5,000 to 10,000 | `device-frames`, `evidence`, `records` |
 
+## After the last fixes
+
+Two more campaigns of 3,000 fresh seeds each. **Neither passed whole.**
+
+| Commit; first seed | Failed | Seed | Cause |
+| --- | --- | --- | --- |
+| b131d98f; 44,000,000 | 3 | 44000086 | K521, an error of the monitor. It required ten hidden ballots of a dropped set that had one confirmation and no sum. A second model confirmed that. |
+| | | 44001823, 44001181 | [K530 and K531](../bugs/k530-last-seeds.md), open |
+| 2b1cdc7a, the released code; 45,000,000 | 2 | 45001759 | K532, open and **not traced**. A recovery without the trustees dropped the last set, which had three confirmations and no release. It was not restored. Nobody had a receipt of it. |
+| | | 45002426 | K533, open and **not traced**. After a recovery without the trustees, with a malicious trustee and wiped ones, no last set opened for 48 deposits, so there was no result within 930 s. |
+
+Both of the last two use `--scenario trustees --ballot bounded`. Each may be a documented limit that the checks do not recognize: a restoration that is refused, and a deposit that too few running trustees can use.
+
 ## Earlier seeds
 
 **The goal was 3,000 seeds, and these runs missed it.** A seed costs 8 to 21 s of CPU time on a busy machine, and eight cores were available for 35 minutes. All commits include the gateway's state machine.

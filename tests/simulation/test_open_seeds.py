@@ -30,3 +30,20 @@ def test_seed_has_no_unexplained_uncounted_voter(seed, scenario_name, voter_inde
     if failure and f"voters [{voter_index}] stayed, but are not counted" in failure:
         raise UncountedVoterError(failure)
     assert failure is None
+
+
+class OpenViolationError(Exception):
+    """A check has reported the expected violation."""
+
+
+@pytest.mark.xfail(strict=True, raises=OpenViolationError, reason="K532, K533: not traced")
+@pytest.mark.parametrize(
+    ("seed", "violation"),
+    [(45_001_759, "was not restored"), (45_002_426, "closing waits for 48 deposits")],
+    ids=["K532", "K533"],
+)
+def test_deposits_are_counted_after_a_recovery(seed, violation):
+    failure = run_seed(seed, scenario_name="trustees", ballot_name="bounded").failure
+    if failure and violation in failure:
+        raise OpenViolationError(failure)
+    assert failure is None
