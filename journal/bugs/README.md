@@ -343,5 +343,5 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K521 | fixed, in the monitor: it required ten hidden ballots of a dropped set that no trustee had released | test_dropped_set_seed.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
 | K530 | open (xfail), in the monitor: it ignores an outage after a resumption | test_open_seeds.py | [k530-last-seeds](k530-last-seeds.md) |
 | K531 | open (xfail): the grace runs while gateways redirect each Open | test_open_seeds.py | [k530-last-seeds](k530-last-seeds.md) |
-| K532 | open (xfail), not traced: a confirmed set was not restored after a recovery without the trustees | test_open_seeds.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
-| K533 | open (xfail), not traced: the close waited for deposits after a recovery | test_open_seeds.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
+| K532 | a limit that the monitor did not know: a postal mark excludes the restoration of a set | test_dropped_sets.py::test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |
+| K533 | fixed: a deposit that only some trustees had fetched blocked the last set | test_lost_deposits.py::test_trustee_supplies_the_shares_that_the_servers_and_other_trustees_lack | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |

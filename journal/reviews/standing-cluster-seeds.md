@@ -65,10 +65,10 @@ Two more campaigns of 3,000 fresh seeds each. **Neither passed whole.**
 | --- | --- | --- | --- |
 | b131d98f; 44,000,000 | 3 | 44000086 | K521, an error of the monitor. It required ten hidden ballots of a dropped set that had one confirmation and no sum. A second model confirmed that. |
 | | | 44001823, 44001181 | [K530 and K531](../bugs/k530-last-seeds.md), open |
-| 2b1cdc7a, the released code; 45,000,000 | 2 | 45001759 | K532, open and **not traced**. A recovery without the trustees dropped the last set, which had three confirmations and no release. It was not restored. Nobody had a receipt of it. |
-| | | 45002426 | K533, open and **not traced**. After a recovery without the trustees, with a malicious trustee and wiped ones, no last set opened for 48 deposits, so there was no result within 930 s. |
+| 2b1cdc7a, the released code; 45,000,000 | 2 | 45001759 | K532. A recovery without the trustees dropped the last set, which had three confirmations and no release. It was not restored. Nobody had a receipt of it. |
+| | | 45002426 | K533. After a recovery without the trustees, with a malicious trustee and wiped ones, no last set opened for 48 deposits, so there was no result within 930 s. |
 
-Both of the last two use `--scenario trustees --ballot bounded`. Each may be a documented limit that the checks do not recognize: a restoration that is refused, and a deposit that too few running trustees can use.
+Both of the last two use `--scenario trustees --ballot bounded`. They were [traced later](../bugs/k533-partly-fetched-deposits.md).
 
 ## Earlier seeds
 

@@ -11,7 +11,7 @@ from ruvera.server.reader_connection import MAX_REQUEST_BYTES
 from ruvera.trustee.http_network import open_http_network
 from tests.server.support import Deployment, Response, wait_for_disconnect
 
-PATHS = (messages.SHARES_PATH, messages.ENTRIES_PATH, messages.PUBLIC_DEPOSITS_PATH)
+PATHS = (messages.DEPOSITS_PATH, messages.ENTRIES_PATH, messages.MISSING_DEPOSITS_PATH)
 READER_COUNT = 8
 
 
@@ -48,10 +48,10 @@ async def test_token_is_valid_only_for_its_trustee_and_its_server(deployment):
 
 async def test_malformed_and_oversized_bodies_are_refused(deployment):
     digests = [bytes(32)] * messages.MAX_DEPOSIT_BATCH_COUNT
-    assert (await post_body(deployment, messages.SHARES_PATH, encode(digests))).body == encode([])
+    assert (await post_body(deployment, messages.DEPOSITS_PATH, encode(digests))).body == encode([])
     for path, body, code in [
-        (messages.SHARES_PATH, encode([*digests, bytes(32)]), "bad_request"),
-        (messages.PUBLIC_DEPOSITS_PATH, b"\x91" * 100_000, "invalid_upload"),
+        (messages.DEPOSITS_PATH, encode([*digests, bytes(32)]), "bad_request"),
+        (messages.MISSING_DEPOSITS_PATH, b"\x91" * 100_000, "invalid_upload"),
         (messages.ENTRIES_PATH, bytes(messages.MAX_REQUEST_BODY_BYTES + 1), "bad_request"),
     ]:
         assert (await post_body(deployment, path, body)).error == (400, code)

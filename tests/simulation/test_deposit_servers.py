@@ -185,6 +185,8 @@ def test_trustees_supply_the_deposits_that_every_server_has_lost(election):
 
 @pytest.mark.parametrize("part", ["signature", "proof", "shares"])
 def test_a_copy_with_an_invalid_part_is_not_stored(election, part):
+    for trustee in election.trustees:
+        trustee.crash()  # It would supply the valid deposit.
     add_depositors(election, 1)
     ((digest, observed),) = election.deposits.deposits.items()
     node = election.world.hosts[1].program

@@ -21,6 +21,7 @@ from tests.simulation.harness.recovery_steps import (
 )
 from tests.simulation.harness.uncounted_voters import classify_voters
 from tests.support.amendments import sign_next_amendment
+from tests.support.decisions import create_marks
 
 
 @pytest.fixture
@@ -107,7 +108,7 @@ def drop_counted_set(election, should_resume=True):
 
 def test_counted_set_returns_although_its_deposits_were_dropped(election):
     drop_counted_set(election)
-    # Trustee 3 has seen none of it, and gets the dropped public parts through the servers.
+    # Trustee 3 has seen none of it, and gets the dropped deposits through the servers.
     assert wait_for_counts(election, election.trustees[1:]) == (12, 0)
     assert not election.get_state().deposits.list_uncounted()
 
@@ -183,6 +184,28 @@ def test_limit_set_cannot_return_once_a_member_has_another_code(election):
     assert not list_entries(election, SetRestored)
     reasons = {item.reason for item in election.get_state().deposits.list_uncounted()}
     assert reasons == {UncountedReason.WAITING}
+
+
+@pytest.mark.parametrize("is_trustee_running", [True, False])
+def test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration(
+    election, is_trustee_running
+):
+    """K532: whichever entry commits first, the member does not get two ballots."""
+    voter = drop_counted_set(election, should_resume=False)[0].row.voter_index
+    for trustee in election.trustees[:is_trustee_running]:
+        trustee.start()
+    election.world.run_for(20)
+    resume_voting(election)
+    election.world.run_for(1)
+    marks = create_marks(election.get_state(), [voter])
+    election.list_honest_nodes()[0].context.replica.submit(encode_entry(marks))
+    election.world.run_for(1)
+    for trustee in election.trustees[is_trustee_running:]:
+        trustee.start()
+    election.world.run_for(60)
+    state = election.get_state()
+    assert state.ballot_count == (12 if is_trustee_running else 0)
+    assert (voter in state.amendments.postal_voters) is not is_trustee_running
 
 
 @pytest.mark.parametrize("is_checked", [True, False])

@@ -1,8 +1,10 @@
 """A deposit outlasts its holders' disks, and is not proven while no server has it."""
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.errors import VerificationError
 from ruvera.node.deposits.copier import COPY_DELAY_S
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election
@@ -57,6 +59,73 @@ def test_deposit_that_no_server_has_is_not_proven_until_its_device_sends_it_agai
     assert all(device.return_s for device in devices)
     assert fetch_welcome(election, 0).deposit_entry is not None
     assert_all_counted(election)
+
+
+def lose_deposits_on_servers(election):
+    """Erase every copy, and restart each server, as after the replacement of all data disks."""
+    for node in election.list_honest_nodes():
+        node.deposits.table.erase_all()
+    election.world.run_for(1)
+    for host in election.world.hosts:
+        election.crash_server(host.index)
+        host.start()
+    election.wait_until_open()
+
+
+def run_only_trustees(election, indexes):
+    for trustee in election.trustees:
+        trustee.crash()
+        if trustee.index in indexes:
+            trustee.start()
+
+
+@pytest.mark.parametrize("fetching_indexes", [(0, 2), (0,)])
+def test_trustee_supplies_the_shares_that_the_servers_and_other_trustees_lack(
+    election, fetching_indexes
+):
+    """K533: trustee 1 lacks three deposits, and trustee 3 is faulty, so no last set opened."""
+    election.schedule_close(600)
+    run_only_trustees(election, range(4))
+    add_depositors(election, 12)
+    election.world.run_for(3)
+    run_only_trustees(election, fetching_indexes)
+    add_depositors(election, 3)
+    election.world.run_for(10)
+    run_only_trustees(election, ())
+    lose_deposits_on_servers(election)
+    run_only_trustees(election, (0, 1, 2))
+    assert not finish_election(election)
+    assert election.list_set_voters() == list(range(15))
+
+
+def test_deposits_that_no_trustee_has_do_not_starve_the_upload(election, monkeypatch):
+    monkeypatch.setattr("ruvera.node.deposits.trustee_service.MAX_DEPOSIT_BATCH_COUNT", 2)
+    add_depositors(election, 6)
+    lost_digests = set(election.deposits.deposits)
+    lose_deposits_on_servers(election)
+    run_only_trustees(election, (0,))
+    add_depositors(election, 2)
+    election.world.run_for(10)
+    run_only_trustees(election, ())
+    lose_deposits_on_servers(election)
+    run_only_trustees(election, (0,))
+    election.world.run_for(90)
+    for node in election.list_honest_nodes():
+        missing_deposits = node.deposits.copier.list_missing_deposits()
+        assert {deposit.digest for deposit in missing_deposits} == lost_digests
+
+
+def test_server_refuses_an_uploaded_deposit_with_a_false_share(election):
+    add_depositors(election, 1)
+    ((digest, deposit),) = election.deposits.deposits.items()
+    lose_deposits_on_servers(election)
+    election.world.run_for(20)
+    services = election.list_honest_nodes()[0].deposits
+    false_deposit = replace(deposit.frame, shares=deposit.frame.shares[::-1])
+    with pytest.raises(VerificationError, match="differs from its digest"):
+        services.trustee_service.exchange_missing_deposits([false_deposit])
+    assert services.trustee_service.exchange_missing_deposits([]) == (digest,)
+    assert services.trustee_service.exchange_missing_deposits([deposit.frame]) == ()
 
 
 @pytest.mark.parametrize("server_count", [8])

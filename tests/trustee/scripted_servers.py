@@ -3,14 +3,14 @@
 import asyncio
 
 from ruvera.api.mirror_messages import MirrorDemand
-from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
+from ruvera.api.trustee_messages import SubmissionReply
 from ruvera.consensus.messages import LogRecord, ProvedCommit, ProvedRecovery
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.consensus.tree import LogTree
 from ruvera.election import deposit_entries, entries
 from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
 from ruvera.election.limits import compute_attester_count, compute_holder_count
-from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
+from ruvera.protocol.deposit import compute_deposit_digest
 from tests.support.deposit_ballots import create_test_deposit
 from tests.support.ledgers import LedgerBuilder, open_ledger, sign_as_servers
 
@@ -40,7 +40,7 @@ class ScriptedServers:
         """Store `deposit`, and return its summary."""
         public, voter = deposit.public, deposit.public.join.header.voter_index
         digest = compute_deposit_digest(self.manifest.digest, public)
-        self.shares[digest] = TrusteeShare(public, get_encrypted_share(self.manifest, deposit, 0))
+        self.shares[digest] = deposit
         granted_key = self.ledger.state.amendments.get_granted_key(voter)
         return deposit_entries.DepositSummary(voter, granted_key, public.is_exclusive, digest)
 
@@ -122,7 +122,7 @@ class ScriptedServers:
     async def report_checkpoint(self, _checkpoint):
         return CheckpointStatus.INCLUDED
 
-    async def fetch_shares(self, server, digests):
+    async def fetch_deposits(self, server, digests):
         items = (self.shares[digest] for digest in digests if digest in self.shares)
         return [self.rewrite_share(server, item) for item in items]
 
@@ -133,6 +133,7 @@ class ScriptedServers:
             self.ledger.append_payload(payload)
         return SubmissionReply()
 
-    async def exchange_public_deposits(self, _server, publics):
+    async def exchange_missing_deposits(self, _server, deposits):
+        publics = [deposit.public for deposit in deposits]
         self.uploaded_digests |= {compute_deposit_digest(self.manifest.digest, p) for p in publics}
         return sorted(self.demanded_digests - self.uploaded_digests)

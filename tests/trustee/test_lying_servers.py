@@ -96,15 +96,15 @@ def test_trustees_are_awaited_only_for_a_deposit_that_is_no_longer_fresh(servers
 
 
 def test_failed_upload_is_logged(servers, trustee, caplog, monkeypatch):
-    async def refuse_upload(_server, publics):
-        if publics:
+    async def refuse_upload(_server, deposits):
+        if deposits:
             raise ConnectionError("its response has the status 503")
         return sorted(digests)
 
     servers.record_deposits(TEN_VOTERS)
     run_trustee(trustee)
     digests = [item.digest for item in servers.ledger.state.deposits.pending.iterate_deposits()]
-    monkeypatch.setattr(servers, "exchange_public_deposits", refuse_upload)
+    monkeypatch.setattr(servers, "exchange_missing_deposits", refuse_upload)
     servers.open_set()
     run_trustee(trustee)
     assert "the upload of 10 deposits to server" in caplog.text and "status 503" in caplog.text
@@ -176,14 +176,16 @@ def test_deposit_is_unusable_only_while_a_quorum_denies_it_for_five_minutes(serv
     assert list_checks(servers)[0] is Check.EXCLUSIVE
 
 
-@pytest.mark.parametrize("field", ["encrypted_share", "signature"])
+@pytest.mark.parametrize("field", ["own_share", "other_share", "signature"])
 def test_one_honest_supplier_suffices_and_no_false_share_is_voided(servers, trustee, field):
     def corrupt_share(server, item):
         if server == honest_server:
             return item
         if field == "signature":
             return replace(item, public=replace(item.public, signature=bytes(64)))
-        return replace(item, encrypted_share=item.encrypted_share[::-1])
+        shares = bytearray(item.shares)
+        shares[0 if field == "own_share" else -1] ^= 1
+        return replace(item, shares=bytes(shares))
 
     honest_server, servers.rewrite_share = None, corrupt_share
     servers.record_deposits([0])
@@ -371,6 +373,18 @@ def test_set_finishes_from_the_trustees_disk_after_the_servers_lose_its_deposits
     assert servers.uploaded_digests == servers.demanded_digests
 
 
+def test_only_waiting_deposits_are_uploaded(servers, trustee):
+    servers.record_deposits([0])
+    kept_digests, size = set(servers.shares), len(servers.ledger.log)
+    servers.record_deposits([1])
+    run_trustee(trustee)
+    servers.recover_ledger(size)
+    run_trustee(trustee)
+    servers.demanded_digests = set(servers.shares)
+    run_trustee(trustee)
+    assert servers.uploaded_digests == kept_digests
+
+
 def test_wiped_trustee_releases_the_set_that_it_had_confirmed(servers, trustee):
     servers.record_deposits(TEN_VOTERS)
     set_id = servers.open_set()
@@ -391,7 +405,7 @@ def test_close_completes_the_trustee_and_the_result_erases_its_shares(servers, t
 
     def has_share():
         rows = trustee.host.disk.list_values(Table.CACHE)
-        return any(item.encrypted_share in row for row in rows)
+        return any(item.shares in row for row in rows)
 
     servers.ledger.close_election()
     run_trustee(trustee)

@@ -7,12 +7,12 @@ from msgspec import Meta, Struct
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.manifest import Manifest, ServerInfo
-from ruvera.protocol.frames import PublicDeposit
+from ruvera.protocol.frames import Deposit
 from ruvera.serialization import Bytes32, Record
 
-SHARES_PATH = "/v1/trustee/shares"
+DEPOSITS_PATH = "/v1/trustee/deposits"
 ENTRIES_PATH = "/v1/trustee/entries"
-PUBLIC_DEPOSITS_PATH = "/v1/trustee/public-deposits"
+MISSING_DEPOSITS_PATH = "/v1/trustee/missing-deposits"
 CONTACTS_PATH = "/v1/trustee/contacts"
 # A request to any route with this header has its trustee's own queue and connection limit.
 TOKEN_HEADER = "Ruvera-Trustee"
@@ -22,13 +22,6 @@ MAX_DEPOSIT_BATCH_COUNT = 200
 DEPOSIT_BATCH_BYTES = 2**19
 # A full batch, and the largest item.
 MAX_REQUEST_BODY_BYTES = 2 * DEPOSIT_BATCH_BYTES
-
-
-class TrusteeShare(Record, frozen=True):
-    """The public part of a deposit, and the requesting trustee's share."""
-
-    public: PublicDeposit
-    encrypted_share: bytes
 
 
 class SubmissionReply(Record, frozen=True):
@@ -44,8 +37,7 @@ class TrusteeContacts(Struct, frozen=True):
 
 
 DepositDigests = Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_DEPOSIT_BATCH_COUNT)]
-ShareBatch = Annotated[tuple[TrusteeShare, ...], Meta(max_length=MAX_DEPOSIT_BATCH_COUNT)]
-PublicDepositBatch = Annotated[tuple[PublicDeposit, ...], Meta(max_length=MAX_DEPOSIT_BATCH_COUNT)]
+DepositBatch = Annotated[tuple[Deposit, ...], Meta(max_length=MAX_DEPOSIT_BATCH_COUNT)]
 
 
 def compute_token_digest(manifest: Manifest, server: ServerInfo) -> bytes:

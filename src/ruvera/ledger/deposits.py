@@ -5,7 +5,7 @@ at most one deposit, which is pending or in one open set. A set takes no reserve
 cluster reserves no member of a set, so no two subtotals overlap.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from copy import copy
 from enum import StrEnum
 from itertools import combinations
@@ -214,6 +214,12 @@ class DepositState:
         if self._tracked_voters.isdisjoint(voters):
             return ()
         return filter(self.is_excluded_from_clusters, self._tracked_voters.intersection(voters))
+
+    def iterate_waiting(self) -> Iterator[RecordedDeposit]:
+        """Yield the members of the open sets, and then the pending deposits."""
+        for open_set in self.open_sets.values():
+            yield from open_set.members
+        yield from self.pending.iterate_deposits()
 
     def list_uncounted(self) -> list[UncountedDeposit]:
         """Return each voter who has deposited and is not counted, ordered by voter index."""

@@ -1,4 +1,4 @@
-"""The routes through which trustees fetch their shares and submit their entries."""
+"""The routes through which trustees fetch and supply deposits, and submit their entries."""
 
 import hmac
 import re
@@ -12,7 +12,7 @@ from ruvera.crypto.signing import verify_signature
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.node import TallyNode
-from ruvera.protocol.frames import PublicDeposit
+from ruvera.protocol.frames import Deposit
 from ruvera.serialization import Decoder
 from ruvera.server.connection_pool import ConnectionPool
 from ruvera.server.fatal import call_or_abort
@@ -31,7 +31,7 @@ MAX_CONNECTION_COUNT = 16
 
 _TOKEN_PATTERN = re.compile(r"([0-9]{1,2}):([0-9a-f]{128})")
 _DIGESTS_DECODER = Decoder[tuple[bytes, ...]](messages.DepositDigests, "deposit digests")
-_PUBLICS_DECODER = Decoder[tuple[PublicDeposit, ...]](messages.PublicDepositBatch, "deposits")
+_DEPOSITS_DECODER = Decoder[tuple[Deposit, ...]](messages.DepositBatch, "deposits")
 
 
 class TrusteeAuthenticator:
@@ -81,36 +81,34 @@ class TrusteeHandlers:
     def list_routes(self) -> list[web.RouteDef]:
         """Return the routes for `Application.add_routes`."""
         handlers = {
-            messages.SHARES_PATH: self._post_shares,
+            messages.DEPOSITS_PATH: self._post_deposits,
             messages.ENTRIES_PATH: self._post_entry,
-            messages.PUBLIC_DEPOSITS_PATH: self._post_public_deposits,
+            messages.MISSING_DEPOSITS_PATH: self._post_missing_deposits,
         }
         return [web.post(*item, expect_handler=defer_continue) for item in handlers.items()]
 
-    async def _post_shares(self, request: web.Request) -> web.Response:
-        trustee_index, body = await self._read_request(request)
+    async def _post_deposits(self, request: web.Request) -> web.Response:
+        _, body = await self._read_request(request)
         try:
             digests = _DIGESTS_DECODER.decode(body)
         except VerificationError as error:
             raise ApiError(400, "bad_request", str(error)) from error
-        return build_binary_response(
-            call_or_abort(self._service.read_shares, trustee_index, digests)
-        )
+        return build_binary_response(call_or_abort(self._service.read_deposits, digests))
 
     async def _post_entry(self, request: web.Request) -> web.Response:
         trustee_index, body = await self._read_request(request)
         return build_binary_response(call_or_abort(self._service.submit_entry, trustee_index, body))
 
-    async def _post_public_deposits(self, request: web.Request) -> web.Response:
+    async def _post_missing_deposits(self, request: web.Request) -> web.Response:
         _, body = await self._read_request(request)
-        outcome = call_or_abort(self._exchange_public_deposits, body)
+        outcome = call_or_abort(self._exchange_missing_deposits, body)
         if isinstance(outcome, VerificationError):
             raise ApiError(400, "invalid_upload", str(outcome))
         return build_binary_response(outcome)
 
-    def _exchange_public_deposits(self, body: bytes) -> tuple[bytes, ...] | VerificationError:
+    def _exchange_missing_deposits(self, body: bytes) -> tuple[bytes, ...] | VerificationError:
         try:
-            return self._service.exchange_public_deposits(_PUBLICS_DECODER.decode(body))
+            return self._service.exchange_missing_deposits(_DEPOSITS_DECODER.decode(body))
         except VerificationError as error:
             return error
 

@@ -128,7 +128,7 @@ class Decisions:
             # The officer may still resume.
             return None if self._ledger.state.is_voting_paused else Check.UNUSABLE
         held = self._copy.held_deposits.get(deposit.number)
-        if held is None or not held.is_complete:
+        if held is None:
             return Check.UNUSABLE if self._copy.is_unobtainable(deposit.number) else None
         if held.share is None:
             return None

@@ -1,7 +1,10 @@
-"""Fetches, verifies and stores a trustee's part of each deposit that awaits a subtotal.
+"""Fetches, verifies and stores each deposit that awaits a subtotal.
 
 The ledger's attestations count for nothing here. A deposit is verified against the roll and the
 officer's amendments, so the servers cannot invent a voter. Shares stay encrypted on the disk.
+
+It also keeps the other trustees' shares, which it cannot decrypt. If the servers lose a deposit,
+one trustee can then supply it to all, so no deposit stays usable for only some honest trustees.
 """
 
 import asyncio
@@ -11,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, TrusteeShare
+from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT
 from ruvera.client.failover import UnreachableError
 from ruvera.crypto.commitments import Opening
 from ruvera.crypto.group import Point
@@ -20,8 +23,14 @@ from ruvera.election.manifest import ServerInfo
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.ledger.pending_deposits import RecordedDeposit
 from ruvera.ledger.state import ElectionState
-from ruvera.protocol.deposit import compute_deposit_digest, verify_public_deposit
+from ruvera.protocol.deposit import (
+    compute_deposit_digest,
+    get_encrypted_share,
+    verify_deposit_shares,
+    verify_public_deposit,
+)
 from ruvera.protocol.deposit_shares import create_void_proof, open_share
+from ruvera.protocol.frames import Deposit
 from ruvera.runtime import EraseRange, Put, Storage, Table
 from ruvera.serialization import Decoder, encode
 from ruvera.trustee.context import TrusteeContext
@@ -36,25 +45,22 @@ RETRY_DELAY_S = 5.0
 MAX_DENIAL_COUNT = 60
 
 _KEY_PREFIX = b"trustee/deposit/"
-_decode_share = Decoder[TrusteeShare](TrusteeShare, "stored share").decode
+_decode_deposit = Decoder[Deposit](Deposit, "stored deposit").decode
 
 
 class HeldDeposit(NamedTuple):
-    """A deposit with a verified public part. Without either field, the share is still missing."""
+    """A verified deposit. It has this trustee's `share`, or the proof that it is invalid."""
 
-    share: Opening | None = None
+    share: Opening | None
     void_proof: bytes | None = None
 
-    @property
-    def is_complete(self) -> bool:
-        """Whether no server can supply more."""
-        return self.share is not None or self.void_proof is not None
 
-
-def read_stored_share(storage: Storage, digest: bytes) -> TrusteeShare | None:
-    """Return what was stored of the deposit with `digest`."""
-    data = storage.get(Table.CACHE, _KEY_PREFIX + digest)
-    return None if data is None else _decode_share(data)
+def read_stored_deposit(storage: Storage, digest: bytes) -> Deposit | None:
+    """Return the deposit with `digest`. A row with only this trustee's share counts as none."""
+    if (data := storage.get(Table.CACHE, _KEY_PREFIX + digest)) is not None:
+        with suppress(VerificationError):
+            return _decode_deposit(data)
+    return None
 
 
 def erase_stored_shares(storage: Storage) -> None:
@@ -125,14 +131,13 @@ class DepositCopy:
         return [
             deposit
             for deposit in deposits
-            if deposit.number in self._numbers
-            and not self.held_deposits.get(deposit.number, HeldDeposit()).is_complete
+            if deposit.number in self._numbers and deposit.number not in self.held_deposits
         ]
 
     async def _load_deposit(self, deposit: RecordedDeposit) -> None:
-        if (item := read_stored_share(self._context.storage, deposit.digest)) is not None:
+        if (item := read_stored_deposit(self._context.storage, deposit.digest)) is not None:
             with suppress(VerificationError):
-                self._hold_deposit(deposit, self._verify_share(deposit, item))
+                self._hold_deposit(deposit, self._verify_deposit(deposit, item))
             await asyncio.sleep(0)
 
     async def _fetch_deposits(self, deposits: list[RecordedDeposit]) -> None:
@@ -144,7 +149,7 @@ class DepositCopy:
             try:
                 _, results = await self._rotation.run_request(
                     self._rotation.list_servers(holder_names),
-                    partial(self._fetch_shares, deposits, answering_names),
+                    partial(self._fetch_from_server, deposits, answering_names),
                 )
             except UnreachableError:
                 if len(answering_names) >= manifest.quorum:
@@ -158,25 +163,23 @@ class DepositCopy:
             for deposit, _, held in results:
                 self._hold_deposit(deposit, held)
 
-    async def _fetch_shares(
+    async def _fetch_from_server(
         self, deposits: list[RecordedDeposit], answering_names: set[str], server: ServerInfo
-    ) -> list[tuple[RecordedDeposit, TrusteeShare, HeldDeposit]] | None:
+    ) -> list[tuple[RecordedDeposit, Deposit, HeldDeposit]] | None:
         """Return what `server` adds to the held deposits, or None if that is nothing."""
         manifest, digests = self._context.manifest, [deposit.digest for deposit in deposits]
         items = {
             compute_deposit_digest(manifest.digest, item.public): item
-            for item in await self._context.network.fetch_shares(server, digests)
+            for item in await self._context.network.fetch_deposits(server, digests)
         }
         answering_names.add(server.name)
         results = []
         for deposit in deposits:
             if (item := items.get(deposit.digest)) is None:
                 continue
-            # The digest omits `signature`, so a failure may be the fault of `server` alone.
+            # The digest omits `signature` and `shares`, so `server` alone may be at fault.
             with suppress(VerificationError):
-                held = self._verify_share(deposit, item)
-                if held.is_complete or deposit.number not in self.held_deposits:
-                    results.append((deposit, item, held))
+                results.append((deposit, item, self._verify_deposit(deposit, item)))
         return results or None
 
     def _hold_deposit(self, deposit: RecordedDeposit, held: HeldDeposit) -> None:
@@ -184,7 +187,7 @@ class DepositCopy:
             self.held_deposits[deposit.number] = held
             self._on_progress()
 
-    def _verify_share(self, deposit: RecordedDeposit, item: TrusteeShare) -> HeldDeposit:
+    def _verify_deposit(self, deposit: RecordedDeposit, item: Deposit) -> HeldDeposit:
         """Raise VerificationError unless the voter's current key made what the ledger records."""
         context, public, election_key = self._context, item.public, self._get_election_key()
         manifest, voter_index = context.manifest, public.join.header.voter_index
@@ -192,11 +195,10 @@ class DepositCopy:
             raise VerificationError(f"deposit {deposit.number} differs from the ledger's summary")
         voter_key = Electorate(context.roll, self._state.amendments).get_public_key(voter_index)
         verify_public_deposit(manifest, election_key, public, voter_key)
-        arguments = (context.index, context.identity.exchange_key, item.encrypted_share)
-        try:
-            share = open_share(manifest, election_key, public, *arguments)
-        except VerificationError:
-            return HeldDeposit()
+        verify_deposit_shares(manifest, item)
+        encrypted_share = get_encrypted_share(manifest, item, context.index)
+        arguments = (context.index, context.identity.exchange_key, encrypted_share)
+        share = open_share(manifest, election_key, public, *arguments)
         if share is None:
             return HeldDeposit(None, create_void_proof(manifest, public, *arguments, context.rng))
         return HeldDeposit(share)

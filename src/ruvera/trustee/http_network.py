@@ -11,7 +11,7 @@ import aiohttp
 from ruvera.api import mirror_messages as messages
 from ruvera.api import trustee_messages
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
-from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
+from ruvera.api.trustee_messages import SubmissionReply
 from ruvera.client.api import ApiClient, describe_connect_error
 from ruvera.client.rollback import report_checkpoint
 from ruvera.client.tls import build_url, get_pinned_context
@@ -19,7 +19,7 @@ from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError
-from ruvera.protocol.frames import PublicDeposit
+from ruvera.protocol.frames import Deposit
 from ruvera.serialization import Decoder, encode
 
 T = TypeVar("T")
@@ -32,7 +32,7 @@ DEMAND_TIMEOUT_S = 4.0
 _SLICE_DECODER = Decoder[LedgerSlice](LedgerSlice, "ledger slice")
 _EVIDENCE_DECODER = Decoder[tuple[ClusterEvidence, ...]](messages.EvidenceBatch, "evidence")
 _DEMAND_DECODER = Decoder[MirrorDemand](MirrorDemand, "demand")
-_SHARE_DECODER = Decoder[tuple[TrusteeShare, ...]](trustee_messages.ShareBatch, "shares")
+_DEPOSIT_DECODER = Decoder[tuple[Deposit, ...]](trustee_messages.DepositBatch, "deposits")
 _REPLY_DECODER = Decoder[SubmissionReply](SubmissionReply, "submission reply")
 _DIGEST_DECODER = Decoder[tuple[bytes, ...]](trustee_messages.DepositDigests, "deposit digests")
 
@@ -72,20 +72,22 @@ class HttpNetwork:
         except RuveraError as error:
             raise ConnectionError(str(error)) from error
 
-    async def fetch_shares(
+    async def fetch_deposits(
         self, server: ServerInfo, digests: Sequence[bytes]
-    ) -> Sequence[TrusteeShare]:
-        path = trustee_messages.SHARES_PATH
-        return await self._request(server, path, _SHARE_DECODER, encode(digests), DEPOSIT_TIMEOUT_S)
+    ) -> Sequence[Deposit]:
+        path = trustee_messages.DEPOSITS_PATH
+        return await self._request(
+            server, path, _DEPOSIT_DECODER, encode(digests), DEPOSIT_TIMEOUT_S
+        )
 
     async def submit_entry(self, server: ServerInfo, payload: bytes) -> SubmissionReply:
         path = trustee_messages.ENTRIES_PATH
         return await self._request(server, path, _REPLY_DECODER, payload, DEPOSIT_TIMEOUT_S)
 
-    async def exchange_public_deposits(
-        self, server: ServerInfo, publics: Sequence[PublicDeposit]
+    async def exchange_missing_deposits(
+        self, server: ServerInfo, deposits: Sequence[Deposit]
     ) -> Sequence[bytes]:
-        path, body = trustee_messages.PUBLIC_DEPOSITS_PATH, encode(publics)
+        path, body = trustee_messages.MISSING_DEPOSITS_PATH, encode(deposits)
         return await self._request(server, path, _DIGEST_DECODER, body, DEPOSIT_TIMEOUT_S)
 
     async def _request(

@@ -7,13 +7,13 @@ from random import Random
 from typing import Protocol, TypeVar
 
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
-from ruvera.api.trustee_messages import SubmissionReply, TrusteeShare
+from ruvera.api.trustee_messages import SubmissionReply
 from ruvera.client.failover import run_hedged
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import VerificationError
-from ruvera.protocol.frames import PublicDeposit
+from ruvera.protocol.frames import Deposit
 
 T = TypeVar("T")
 
@@ -47,18 +47,18 @@ class MirrorNetwork(Protocol):
 class TrusteeNetwork(MirrorNetwork, Protocol):
     """The further requests of one trustee."""
 
-    async def fetch_shares(
+    async def fetch_deposits(
         self, server: ServerInfo, digests: Sequence[bytes]
-    ) -> Sequence[TrusteeShare]:
+    ) -> Sequence[Deposit]:
         """Return one batch of those deposits with `digests` that `server` holds."""
 
     async def submit_entry(self, server: ServerInfo, payload: bytes) -> SubmissionReply:
         """Ask `server` to submit an encoded entry. Only the ledger shows a commit."""
 
-    async def exchange_public_deposits(
-        self, server: ServerInfo, publics: Sequence[PublicDeposit]
+    async def exchange_missing_deposits(
+        self, server: ServerInfo, deposits: Sequence[Deposit]
     ) -> Sequence[bytes]:
-        """Send `publics`, and return the digests of the deposits that `server` lacks then."""
+        """Send `deposits`, and return up to a batch of the digests that `server` lacks then."""
 
 
 class ServerRotation:

@@ -6,7 +6,6 @@ mirror, it uses only its event loop's clock, `network`, `storage` and `rng`.
 
 import asyncio
 from contextlib import suppress
-from itertools import chain
 from random import Random
 
 from ruvera.consensus.startup.trustee_offers import TrusteeSignature
@@ -125,9 +124,7 @@ class Trustee:
                 self._overdue_trustees.observe_state(state, asyncio.get_running_loop().time())
                 # While it catches up, most of the state's deposits and sets have long ended.
                 if self.mirror.is_current:
-                    members = (item.members for item in state.deposits.open_sets.values())
-                    pending = state.deposits.pending.iterate_deposits()
-                    copy.replace_deposits(chain(*members, pending))
+                    copy.replace_deposits(state.deposits.iterate_waiting())
                     decisions.record_sets(self._step_needed.set)
                     for entry in submitter.iterate_due_entries(state.recovery_digest):
                         tasks.create_task(submitter.submit_entry(entry))

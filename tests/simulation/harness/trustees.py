@@ -21,10 +21,10 @@ class SimulatedTrusteeNetwork(SimulatedMirrorNetwork):
         self.rewrite_entry = lambda payload: payload
         self._trustee_index = trustee_index
 
-    async def fetch_shares(self, server, digests):
+    async def fetch_deposits(self, server, digests):
         node = await self._connect(server, requires_readiness=True)
-        items = node.trustee_service.read_shares(self._trustee_index, tuple(digests))
-        return await self._respond(node, "fetch_shares", items)
+        items = node.trustee_service.read_deposits(tuple(digests))
+        return await self._respond(node, "fetch_deposits", items)
 
     async def submit_entry(self, server, payload):
         node = await self._connect(server, requires_readiness=True)
@@ -33,13 +33,13 @@ class SimulatedTrusteeNetwork(SimulatedMirrorNetwork):
         reply = node.trustee_service.submit_entry(self._trustee_index, payload)
         return await self._respond(node, "submit_entry", reply)
 
-    async def exchange_public_deposits(self, server, publics):
+    async def exchange_missing_deposits(self, server, deposits):
         node = await self._connect(server, requires_readiness=True)
         try:
-            digests = node.trustee_service.exchange_public_deposits(tuple(publics))
+            digests = node.trustee_service.exchange_missing_deposits(tuple(deposits))
         except VerificationError as error:
             raise ConnectionError(str(error)) from error
-        return await self._respond(node, "exchange_public_deposits", digests)
+        return await self._respond(node, "exchange_missing_deposits", digests)
 
 
 class SimulatedKeyRecordFile:

@@ -6,7 +6,7 @@ and no server must know who substitutes for a lost holder.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from math import inf
@@ -23,6 +23,7 @@ from ruvera.node.deposits.messages import DepositCopies, DepositCopyRequest
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.node.token_bucket import TokenBucket
 from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit_copy
+from ruvera.protocol.frames import Deposit
 from ruvera.runtime import ConditionalTimer, call_periodically
 
 COPY_DELAY_S = ROUND_TIMEOUT_S
@@ -89,6 +90,19 @@ class DepositCopier:
             self._searches = searches | self._searches
             self._timer.start()
 
+    def store_copies(self, copies: Sequence[Deposit]) -> None:
+        """Store those of `copies` that have a search. Raise VerificationError for a false one."""
+        manifest, deposits = self._context.manifest, {}
+        for deposit in copies[:MAX_DEPOSIT_BATCH_COUNT]:
+            digest = compute_deposit_digest(manifest.digest, deposit.public)
+            if digest in self._searches:
+                verify_deposit_copy(manifest, deposit, digest)
+                deposits[digest] = deposit
+        for digest in deposits:
+            del self._searches[digest]
+        if deposits:
+            self._table.write_deposits(deposits)
+
     def list_missing_deposits(self) -> list[RecordedDeposit]:
         """Return the deposits that no server has sent when asked."""
         return [item.deposit for key, item in self._searches.items() if self.is_missing(key)]
@@ -121,7 +135,7 @@ class DepositCopier:
             self._table.erase_all()
         if not context.replica.is_ready or self._is_erased:
             return
-        waiting = {deposit.digest: deposit for deposit in self._iterate_waiting_deposits()}
+        waiting = {item.digest: item for item in context.state.deposits.iterate_waiting()}
         # After a start, the deposits may be old, and this disk may be empty.
         known, new_s = self._first_seen_s or {}, -inf if self._first_seen_s is None else now_s
         self._first_seen_s = times_s = {digest: known.get(digest, new_s) for digest in waiting}
@@ -138,12 +152,6 @@ class DepositCopier:
         self.is_restored |= -inf not in times_s.values() and all(
             map(self._has_asked_all, self._searches.values())
         )
-
-    def _iterate_waiting_deposits(self) -> Iterator[RecordedDeposit]:
-        deposits = self._context.state.deposits
-        for open_set in deposits.open_sets.values():
-            yield from open_set.members
-        yield from deposits.pending.iterate_deposits()
 
     def _send_requests(self) -> None:
         runtime, now_s = self._context.runtime, self._context.runtime.get_monotonic_s()
@@ -177,13 +185,4 @@ class DepositCopier:
             self._context.runtime.send(sender, DepositCopies(deposits))
 
     def _handle_copies(self, _sender: int, message: DepositCopies) -> None:
-        context, deposits = self._context, {}
-        for deposit in message.deposits[:MAX_DEPOSIT_BATCH_COUNT]:
-            digest = compute_deposit_digest(context.manifest.digest, deposit.public)
-            if digest in self._searches:
-                verify_deposit_copy(context.manifest, deposit, digest)
-                deposits[digest] = deposit
-        for digest in deposits:
-            del self._searches[digest]
-        if deposits:
-            self._table.write_deposits(deposits)
+        self.store_copies(message.deposits)

@@ -10,36 +10,27 @@ from ruvera.serialization import Decoder, encode
 # The other keys of the table begin with a hash, which nobody can give these 17 bytes.
 _PREFIX = b"stored-deposit/1/"
 _DEPOSIT_PREFIX = _PREFIX + b"deposit/"
-_PUBLIC_PREFIX = _PREFIX + b"public/"
 
 _decode_deposit = Decoder[Deposit](Deposit, "stored deposit").decode
-_decode_public = Decoder[PublicDeposit](PublicDeposit, "stored deposit").decode
 
 
 class DepositTable:
-    """Holds only verified deposits. A public part is stored alone if a trustee has supplied it."""
+    """Holds only verified deposits."""
 
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
 
     def has_deposit(self, digest: bytes) -> bool:
-        """Return whether the deposit with `digest` is stored with its shares."""
+        """Return whether the deposit with `digest` is stored."""
         return self._storage.get(Table.EVIDENCE, _DEPOSIT_PREFIX + digest) is not None
 
     def read_batch(self, digests: Iterable[bytes]) -> tuple[Deposit, ...]:
         """Return the stored deposits among `digests`, until they reach DEPOSIT_BATCH_BYTES."""
-        return tuple(map(_decode_deposit, self._iterate_batch(_DEPOSIT_PREFIX, digests)))
-
-    def read_public_batch(self, digests: Iterable[bytes]) -> tuple[PublicDeposit, ...]:
-        """Return the public parts among `digests` that trustees have supplied, up to a batch."""
-        return tuple(map(_decode_public, self._iterate_batch(_PUBLIC_PREFIX, digests)))
+        return tuple(map(_decode_deposit, self._iterate_batch(digests)))
 
     def read_public(self, digest: bytes) -> PublicDeposit | None:
         """Return the public part of the deposit with `digest`, if it is stored."""
-        if deposits := self.read_batch([digest]):
-            return deposits[0].public
-        data = self._storage.get(Table.EVIDENCE, _PUBLIC_PREFIX + digest)
-        return None if data is None else _decode_public(data)
+        return next((deposit.public for deposit in self.read_batch([digest])), None)
 
     def write_deposits(
         self, deposits: dict[bytes, Deposit], on_durable: Callable[[], None] | None = None
@@ -51,18 +42,14 @@ class DepositTable:
         ]
         self._storage.write(writes, on_durable)
 
-    def write_public(self, digest: bytes, public: PublicDeposit) -> None:
-        """Store `public` under its `digest`."""
-        self._storage.write([Put(Table.EVIDENCE, _PUBLIC_PREFIX + digest, encode(public))])
-
     def erase_all(self) -> None:
         """Delete every deposit. The evidence of the sets keeps their members' public parts."""
         self._storage.write([EraseRange(Table.EVIDENCE, _PREFIX, _PREFIX + b"\xff")])
 
-    def _iterate_batch(self, prefix: bytes, digests: Iterable[bytes]) -> Iterator[bytes]:
+    def _iterate_batch(self, digests: Iterable[bytes]) -> Iterator[bytes]:
         byte_count = 0
         for digest in digests:
-            if data := self._storage.get(Table.EVIDENCE, prefix + digest):
+            if data := self._storage.get(Table.EVIDENCE, _DEPOSIT_PREFIX + digest):
                 yield data
                 if (byte_count := byte_count + len(data)) >= DEPOSIT_BATCH_BYTES:
                     return

@@ -74,7 +74,7 @@ class DepositMonitor:
         if count := len(self._copier.list_missing_deposits()):
             message = (
                 f"no server has sent {format_count(count, 'deposit')}; "
-                "start the servers that are down with their disks"
+                "start the servers that are down with their disks, and the trustees"
             )
             yield Condition("deposits_missing", message)
 

@@ -1,8 +1,8 @@
 """What a server answers to trustees, apart from the transport. See docs/http-api.md."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
-from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply, TrusteeShare
+from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
 from ruvera.election.deposit_entries import SetRestored, TrusteeSubmission
 from ruvera.election.entries import Rejection, encode_entry, try_decode_entry
@@ -12,11 +12,9 @@ from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
 from ruvera.node.deposits.deferred_restorations import DeferredRestorations
 from ruvera.node.deposits.deposit_table import DepositTable
-from ruvera.node.deposits.verification import verify_public_part
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.node.token_bucket import TokenBucket
-from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
-from ruvera.protocol.frames import PublicDeposit
+from ruvera.protocol.frames import Deposit
 
 MAX_ENTRIES_PER_S = 20.0
 
@@ -34,16 +32,9 @@ class TrusteeService:
             for _ in context.manifest.trustees
         ]
 
-    def read_shares(self, trustee_index: int, digests: Sequence[bytes]) -> tuple[TrusteeShare, ...]:
-        """Return the trustee's part of this server's own copies among `digests`, up to a batch.
-
-        A public part that another trustee has supplied has an empty share.
-        """
-        manifest, table = self._context.manifest, self._table
-        return tuple(
-            TrusteeShare(deposit.public, get_encrypted_share(manifest, deposit, trustee_index))
-            for deposit in table.read_batch(digests)
-        ) or tuple(TrusteeShare(public, b"") for public in table.read_public_batch(digests))
+    def read_deposits(self, digests: Sequence[bytes]) -> tuple[Deposit, ...]:
+        """Return this server's own copies among `digests`, up to a batch."""
+        return self._table.read_batch(digests)
 
     def submit_entry(self, trustee_index: int, payload: bytes) -> SubmissionReply:
         """Submit the trustee's own entry once, if the committed ledger would accept it."""
@@ -65,21 +56,13 @@ class TrusteeService:
             self._deferred_restorations.add_entry(entry)
         return SubmissionReply(verdict.rejection and str(verdict.rejection))
 
-    def exchange_public_deposits(self, publics: Iterable[PublicDeposit]) -> tuple[bytes, ...]:
-        """Store those of `publics` that an open set lacks, and return the digests still missing.
+    def exchange_missing_deposits(self, deposits: Sequence[Deposit]) -> tuple[bytes, ...]:
+        """Store those of `deposits` that this server lacks, and return digests still missing.
 
-        Raise VerificationError for an invalid one.
+        Raise VerificationError for an invalid one. The digests are a random sample, since the
+        first ones may all be of deposits that no trustee has.
         """
-        context = self._context
-        missing = {
-            deposit.digest: None
-            for deposit in self._copier.list_missing_deposits()
-            if context.state.deposits.get_set_id(deposit.voter_index) is not None
-            and self._table.read_public(deposit.digest) is None
-        }
-        for public in publics:
-            if (digest := compute_deposit_digest(context.manifest.digest, public)) in missing:
-                verify_public_part(context, public)
-                self._table.write_public(digest, public)
-                del missing[digest]
-        return tuple(missing)[:MAX_DEPOSIT_BATCH_COUNT]
+        self._copier.store_copies(deposits)
+        digests = [deposit.digest for deposit in self._copier.list_missing_deposits()]
+        sample_size = min(len(digests), MAX_DEPOSIT_BATCH_COUNT)
+        return tuple(self._context.runtime.rng.sample(digests, sample_size))
