@@ -190,13 +190,6 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
     assert election.get_state().ballot_count == RESERVE_SIZE + 20
 
 
-class UncountedDepositsError(Exception):
-    """The result lacks the ballots of members who had the proof of a deposit."""
-
-
-@pytest.mark.xfail(
-    strict=True, raises=UncountedDepositsError, reason="K469: the reserve omits held fallbacks"
-)
 @pytest.mark.usefixtures("full_reserve")
 def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted(
     election, monkeypatch
@@ -208,9 +201,50 @@ def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_cou
     election.schedule_close(1)
     election.wait_until(lambda: election.get_state().counts, 120, "result")
     assert all(device.deposit_s for device in devices)
-    if election.get_state().ballot_count == RESERVE_SIZE + max_count:
-        raise UncountedDepositsError
     assert election.get_state().ballot_count == RESERVE_SIZE + len(devices)
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize("spread_s", [0.2, 20])
+def test_members_who_leave_a_queue_that_exceeds_one_set_are_counted(
+    election, monkeypatch, spread_s
+):
+    """K469: 495 of 600 were counted."""
+    with monkeypatch.context() as patch:
+        limit_capacity(election, patch, 0)
+        election.wait_for_devices(election.add_leaving_devices(600, spread_s, rtt_ms=70.0))
+        election.world.run_for(15)
+        assert count_recorded_fallbacks(election) == 0
+    election.wait_for_devices(election.add_leaving_devices(5, rtt_ms=70.0))
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == RESERVE_SIZE + 605
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_exclusive_deposits_of_a_long_queue_are_recorded_at_their_admission(election, monkeypatch):
+    with monkeypatch.context() as patch:
+        limit_capacity(election, patch, 0)
+        devices = election.add_devices(300, spread_s=1, rtt_ms=70.0)
+        election.world.run_for(5)
+        assert election.get_state().deposits.recorded_count == RESERVE_SIZE
+    set_event_loop_lag(election, 0.05)
+    election.world.run_for(8)
+    state = election.get_state()
+    assert 3 <= state.deposits.recorded_count - RESERVE_SIZE <= 20
+    assert count_recorded_fallbacks(election) == 0
+    voter_indexes = [device.row.voter_index for device in devices]
+    assert sum(not (state.has_deposit(x) or state.get_receipt_index(x)) for x in voter_indexes) < 12
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_congested_gateway_holds_only_its_share_of_departed_fallbacks(election):
+    """Without a queue, no exclusive deposits wait among them."""
+    set_event_loop_lag(election, 0.05)
+    for device in send_fallbacks(election, range(100, 160)):
+        device.answers_heartbeats = False
+    election.world.run_for(60)
+    assert election.world.hosts[1].program.gateway.deferred_deposit_count == 50
+    assert count_recorded_fallbacks(election) == 10
 
 
 @pytest.mark.usefixtures("full_reserve")

@@ -57,6 +57,11 @@ class DeferDeposit:
 
 
 @dataclass(slots=True)
+class ReleaseDeposit:
+    """Verify and record the voter's deposit now, if the backlog has it."""
+
+
+@dataclass(slots=True)
 class RecordDeposit:
     """Verify and record `deposit` now."""
 
@@ -94,6 +99,7 @@ Action = (
     | SetDeadline
     | RequestDeposit
     | DeferDeposit
+    | ReleaseDeposit
     | RecordDeposit
     | SendExclusion
     | Redirect

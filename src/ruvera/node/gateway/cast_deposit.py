@@ -2,13 +2,14 @@
 
 from math import inf
 
-from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.limits import MIN_SET_SIZE, compute_max_deposits_per_kind
 from ruvera.node.gateway.actions import (
     Action,
     DeferDeposit,
     RecordDeposit,
     Redirect,
     Refuse,
+    ReleaseDeposit,
     RequestDeposit,
     SendFrame,
     SetDeadline,
@@ -31,6 +32,9 @@ EXCESS_REQUEST_DELAY_S = 6 * PEER_TIMEOUT_S
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
 # If every cast got a request, all gateways together would fill the reserve in this time.
 REFILL_DURATION_S = PEER_TIMEOUT_S
+# A long queue deposits this multiple of the exclusive deposits that its fallbacks need. The surplus
+# is for the variance of the draw, and of which members leave.
+QUEUE_EXCLUSIVE_FACTOR = 2.5
 
 
 class CastDeposit:
@@ -47,11 +51,15 @@ class CastDeposit:
         self._arrival = arrival
         self._actions = actions
         self._request_due_s = inf
+        self._is_in_long_queue = False
+        # Whether the deposit is exclusive, and waits among the fallbacks of a long queue.
+        self._is_deferred_exclusive = False
 
     @property
     def is_unproven_exclusive(self) -> bool:
         """Whether this deposit is about to join the ledger's reserve."""
-        return self.is_exclusive and DepositState.NONE < self.state < DepositState.PROVEN
+        is_unproven = DepositState.NONE < self.state < DepositState.PROVEN
+        return self.is_exclusive and is_unproven and not self._is_deferred_exclusive
 
     def may_take_seat(self) -> bool:
         """Return whether a peer cluster could count the cast."""
@@ -72,8 +80,14 @@ class CastDeposit:
             and (not self.may_take_seat() or self._environment.clock.has_grace_expired())
         )
 
-    def activate(self, is_queued: bool = False) -> None:
-        """Prove the voter's deposit, or request one when it is due. Later calls do nothing."""
+    def activate(self, is_queued: bool = False, is_queue_long: bool = False) -> None:
+        """Prove the voter's deposit, or request one when it is due.
+
+        A later call only records that the cast has left the queue.
+        """
+        if self._is_deferred_exclusive and self.state is DepositState.RECEIVED:
+            self._actions.append(ReleaseDeposit())
+        self._is_in_long_queue, self._is_deferred_exclusive = is_queue_long, False
         if self.state is not DepositState.INACTIVE:
             return
         self._set_state(DepositState.NONE)
@@ -144,7 +158,8 @@ class CastDeposit:
         if self.state is DepositState.REQUESTED:
             self._set_state(DepositState.RECEIVED)
             self.is_exclusive = deposit.public.is_exclusive
-            action_class = DeferDeposit if self.may_take_seat() else RecordDeposit
+            is_deferred = self._is_deferred_exclusive or self.may_take_seat()
+            action_class = DeferDeposit if is_deferred else RecordDeposit
             self._actions.append(action_class(deposit))
 
     def handle_submission(self) -> None:
@@ -191,7 +206,10 @@ class CastDeposit:
         granted_key = state.amendments.get_granted_key(voter_index)
         if state.grace_ended_index or state.deposits.is_barred(voter_index, granted_key):
             return  # The ledger would not record the deposit.
-        self.is_exclusive = has_lobby_request or self.is_exclusive or self._is_exclusive_due()
+        if has_lobby_request or self._is_exclusive_due():
+            self.is_exclusive = True
+        elif self._is_in_long_queue and (self.is_exclusive or self._is_selected_for_queue()):
+            self.is_exclusive = self._is_deferred_exclusive = True
         self._set_state(DepositState.REQUESTED)
         self._actions.append(RequestDeposit(self.is_exclusive))
 
@@ -214,6 +232,19 @@ class CastDeposit:
         )
         is_short = deposits.pending.exclusive_count + len(unproven) < deposits.reserve_size
         return is_short and self._may_be_exclusive() and self._is_selected_for_reserve()
+
+    def _is_selected_for_queue(self) -> bool:
+        """Return whether this cast is among those whose deposits let a queue's fallbacks count.
+
+        The ledger's reserve omits the fallbacks in the backlog. These exclusive deposits wait there
+        too, so no set takes them earlier. See journal/bugs/k469-held-fallbacks-and-the-reserve.md.
+        """
+        if self._arrival.hello.deposit_kind is not None or not self._may_be_exclusive():
+            return False
+        max_fallback_count = compute_max_deposits_per_kind(self._context.manifest)
+        # The join ID is a hash, and gives the same draw on every gateway.
+        draw = int.from_bytes(self._arrival.join_id) % max_fallback_count
+        return draw < QUEUE_EXCLUSIVE_FACTOR * MIN_SET_SIZE
 
     def _is_selected_for_reserve(self) -> bool:
         """Return whether this cast is among those that fill the reserve's shortfall.

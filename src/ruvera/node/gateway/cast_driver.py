@@ -110,6 +110,8 @@ class CastDriver:
                 cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive, proof)))
             case actions.DeferDeposit():
                 self.backlog.add_deposit(cast, action.deposit)
+            case actions.ReleaseDeposit():
+                self.backlog.release_deposit(cast.voter_index)
             case actions.RecordDeposit():
                 self.backlog.discard_deposit(cast.voter_index)
                 self._record_deposit(cast.voter_index, action.deposit)
