@@ -332,7 +332,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K465, K466 | fixed before any release: a false queue outlasted the grace, on a device with a slow clock or after a referral to an accomplice | tests/simulation/test_lying_gateway.py | [k465-false-queue-and-slow-clock](k465-false-queue-and-slow-clock.md) |
 | K467 | open (xfail) for `f` of 8 or more, and otherwise fixed: one follower could fill the leader's queue through relays or batchers, starve every entry and depose an honest leader | tests/consensus/test_censorship.py::test_flood_through_relays_starves_no_submission | [k467-flood-through-relays](k467-flood-through-relays.md) |
 | K468 | a limit: a trustee whose restoration was refused cannot replace a lost one | test_dropped_sets.py::test_limit_trustee_whose_restoration_was_refused_cannot_replace_a_stopped_one | [restoration-and-the-reserve](../decisions/restoration-and-the-reserve.md) |
-| K469 | open (xfail): the reserve omits the fallbacks that congested gateways hold | test_deposit_backlog.py::test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted | [k469-held-fallbacks-and-the-reserve](k469-held-fallbacks-and-the-reserve.md) |
+| K469 | fixed: the reserve omitted the fallbacks that congested gateways hold | test_deposit_backlog.py::test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted | [k469-held-fallbacks-and-the-reserve](k469-held-fallbacks-and-the-reserve.md) |
 | K480 | fixed before any release: a double tap on the cast button could clear the page | web/tests/browser/many-questions.test.ts | [k480-double-tap-clears-the-page](k480-double-tap-clears-the-page.md) |
 | K481 | fixed: a tab that opened late could report an internal error | web/tests/unit/voter.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
 | K510 | fixed: every gateway filled the reserve's whole shortfall | test_reserve_hysteresis.py | [failover-waits](../decisions/failover-waits.md) |
