@@ -150,8 +150,8 @@ class Scenario:
             for index in range(4)
         ]
 
-    def run_trustees(self):
-        self._world.run_for(SETTLE_S)
+    def run_trustees(self, duration_s=SETTLE_S):
+        self._world.run_for(duration_s)
 
     def open_election(self):
         self.ledger.generate_server_part()
@@ -213,6 +213,20 @@ def test_key_waits_for_the_backup_of_every_trustee(scenario):
     assert scenario.ledger.append_opening().is_accepted
     scenario.run_trustees()
     assert scenario.trustees[0].describe_status().startswith("The election key is ready.")
+
+
+@pytest.mark.parametrize("is_disk_wiped", [False, True])
+def test_restarted_trustee_never_says_that_it_generates_the_key(opened, is_disk_wiped):
+    opened.run_trustees()
+    trustee, steps = opened.trustees[0], []
+    trustee.crash()
+    if is_disk_wiped:
+        trustee.host.wipe_disk()
+    trustee.start()
+    for _ in range(100):
+        opened.run_trustees(0.02)
+        steps += [trustee.get_step()] if trustee.trustee.is_loaded else []
+    assert list(dict.fromkeys(steps)) == [KeyStep.STARTING, KeyStep.AWAITING_CLOSE]
 
 
 def test_no_trustee_signs_a_key_whose_server_part_cancels_theirs(scenario):

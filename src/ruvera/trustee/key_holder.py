@@ -53,7 +53,7 @@ class KeyHolder:
         self._proof_context = key_entries.compute_trustee_key_context(
             context.manifest.digest, context.index
         )
-        self._status = KeyStatus(KeyStep.GENERATING)
+        self._status = KeyStatus(KeyStep.STARTING)
 
     def get_status(self) -> KeyStatus:
         """Return the current step. The mirror must be loaded."""

@@ -13,6 +13,7 @@ from ruvera.text.count_format import format_count
 class KeyStep(StrEnum):
     """The steps in their order. REFUSED replaces any of them."""
 
+    STARTING = "starting"
     AWAITING_BACKUP = "awaiting_backup"
     GENERATING = "generating"
     AWAITING_CLOSE = "awaiting_close"
@@ -85,6 +86,8 @@ def describe_key_status(status: KeyStatus, manifest: Manifest) -> str:
     """Return the sentences for the holder. Empty between the opening and the close."""
     names = ", ".join(status.awaited_trustees)
     match status.step:
+        case KeyStep.STARTING:
+            return "Reading the ledger from the servers."
         case KeyStep.AWAITING_BACKUP:
             return "Waiting for you: run `ruvera trustee prove-backup`."
         case KeyStep.GENERATING:
