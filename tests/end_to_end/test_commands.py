@@ -107,7 +107,9 @@ def test_fleet_of_two_shards_merges_to_an_exact_count(tmp_path):
         ]
         for process in processes:
             wait_for_output(process)
-    assert run_ruvera(tmp_path, "fleet merge reports --output merged").count(" held: ") == 8
+    output = run_ruvera(tmp_path, "fleet merge reports --output merged")
+    assert output.count(" held: ") == 8
+    assert "P2 held: no commitment repeats (the servers' files were not read)\n" in output
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
     assert summary["device_count"] == len((tmp_path / "trace.csv").read_text().splitlines()) - 1
     assert summary["stored_ballot_count"] >= summary["receipt_count"] >= 60

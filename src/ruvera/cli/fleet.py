@@ -12,7 +12,7 @@ from ruvera.election.roll import ROLL_FILE
 from ruvera.simulator import election_setup
 from ruvera.simulator.checker import Violation
 from ruvera.simulator.fleet import run_observer
-from ruvera.simulator.fleet_report import merge_fleet_reports, read_fleet_reports
+from ruvera.simulator.fleet_report import FLEET_PROMISES, merge_fleet_reports, read_fleet_reports
 from ruvera.simulator.output import create_output_directory
 from ruvera.simulator.questions import build_default_question
 from ruvera.simulator.server_process import watch_for_crashes
@@ -132,4 +132,4 @@ def merge_reports(directories: tuple[Path, ...], output_directory: Path) -> None
     """Check the count and merge every report.json.gz below DIRECTORIES."""
     summary = merge_fleet_reports(read_fleet_reports(directories), output_directory)
     support.print_figures(summary)
-    support.print_verdict(summary)
+    support.print_verdict(summary, FLEET_PROMISES)

@@ -1,6 +1,7 @@
 """Options and output that the simulation commands share."""
 
 import math
+from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -128,9 +129,9 @@ def print_figures(summary: Summary) -> None:
         click.echo(template.format_map(summary))
 
 
-def print_verdict(summary: Summary) -> None:
-    """Print whether each promise held, and exit with status 1 if one did not."""
-    for promise, description in PROMISES.items():
+def print_verdict(summary: Summary, promises: Mapping[str, str] = PROMISES) -> None:
+    """Print whether each of `promises` held, and exit with status 1 if one did not."""
+    for promise, description in promises.items():
         verdict = "BROKEN" if promise in summary["broken_promises"] else "held"
         click.echo(f"{promise} {verdict}: {description}")
     exit_on_failure(summary)

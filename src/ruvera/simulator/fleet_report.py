@@ -15,7 +15,7 @@ import msgspec
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.files import decode_versioned_json
 from ruvera.errors import InputError
-from ruvera.simulator.checker import StoredBallot, Violation, check_tally
+from ruvera.simulator.checker import PROMISES, StoredBallot, Violation, check_tally
 from ruvera.simulator.history import write_json
 from ruvera.simulator.output import FLEET_REPORT_FILE, create_output_directory
 from ruvera.simulator.report import (
@@ -27,6 +27,8 @@ from ruvera.simulator.report import (
 )
 from ruvera.simulator.summary import Summary, write_summary
 from ruvera.simulator.workload import Shard
+
+FLEET_PROMISES = PROMISES | {"P2": "no commitment repeats (the servers' files were not read)"}
 
 FLEET_REPORT_VERSION = 1
 _CHECKSUM_MODULUS = 2**256
