@@ -124,6 +124,31 @@ describe("GatewayLink", () => {
     link.close();
   });
 
+  test("leaves a referred queue after 12 s although a late heartbeat cancels a failover", async () => {
+    const { link, open } = await createLink();
+    link.queuedTimeoutMs = 12_000;
+    link.expectFrame(1250, true);
+    const accomplice = manifest.servers.find((server) => server !== link.connection?.server);
+    link.disconnect(0, accomplice);
+    await vi.advanceTimersByTimeAsync(0);
+    await link.receive();
+    const { connection } = link;
+    let elapsedS = 0;
+    async function sendHeartbeat(delayS: number) {
+      link.expectFrame(1250, true);
+      await vi.advanceTimersByTimeAsync(1000 * delayS);
+      connection?.frames.push(new Uint8Array(1));
+      await link.receive();
+      elapsedS += delayS;
+    }
+    await sendHeartbeat(2);
+    expect(open).toHaveBeenCalledTimes(3);
+    expect(link.connection?.server).toBe(accomplice);
+    while (link.connection === connection && elapsedS < 285) await sendHeartbeat(1);
+    expect(elapsedS).toBe(12);
+    link.close();
+  });
+
   test.each([0, 1, 2, 3, 4, 5])(
     "leaves the failed region after %i abandoned failovers",
     async (abandonedCount) => {
