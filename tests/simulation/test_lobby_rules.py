@@ -68,6 +68,12 @@ def test_two_hundred_voters_a_minute_have_receipts_within_one_roster(election, r
     assert max(item.finish_s - item.row.arrival_s for item in devices) < ROSTER_LATENCY_S
 
 
+def test_sixty_voters_of_all_regions_have_receipts_within_one_roster(election):
+    devices = add_steady_traffic(election, 260, interval_s=0.3)[160:220]
+    wait_for_receipts(election, devices)
+    assert max(item.finish_s - item.row.arrival_s for item in devices) < ROSTER_LATENCY_S
+
+
 def test_two_hundred_voters_a_minute_of_all_regions_fill_consecutive_rosters(election):
     """The root lobby moves twice, which can delay a roster by up to two ticks."""
     devices = add_steady_traffic(election, 260, interval_s=0.3)[:240]
