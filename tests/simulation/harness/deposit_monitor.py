@@ -6,7 +6,6 @@ from math import inf
 from typing import NamedTuple
 
 from ruvera.client.state_store import StateStore
-from ruvera.consensus.store import LedgerStore
 from ruvera.crypto.sharing import interpolate_vectors
 from ruvera.crypto.vector_sharing import sum_shares
 from ruvera.election.deposit_entries import (
@@ -87,7 +86,7 @@ class DepositMonitor:
         def check_submission(trustee_index: int, payload: bytes) -> object:
             if isinstance(entry := decode_entry(payload), SetReleased):
                 # Deferred, since the trustee's task groups would wrap the exception.
-                count = sum(set_id == entry.set_id for set_id, _ in self._confirmations)
+                count = self.count_confirmations(entry.set_id)
                 self._election.world.schedule(0, self._check_release, entry, count)
             return submit_entry(trustee_index, payload)
 
@@ -121,8 +120,11 @@ class DepositMonitor:
         """Check the sets against every peer sum that the servers could have assembled."""
         sums_by_voter: defaultdict[int, list[bytes]] = defaultdict(list)
 
-        def has_known_sum(voter: int, sum_id: bytes) -> bool:
-            return any(not self._is_dropped_before(x, sum_id) for x in sums_by_voter[voter])
+        def has_known_sum(voter: int, sum_id: bytes, end_s: float = inf) -> bool:
+            return any(
+                self._find_first_deal_s(item) < end_s and not self._is_dropped_before(item, sum_id)
+                for item in sums_by_voter[voter]
+            )
 
         for cluster in self._list_peer_sums():
             voters = cluster.certified_voters
@@ -131,13 +133,10 @@ class DepositMonitor:
             for voter in voters:
                 sums_by_voter[voter].append(cluster.cluster_id)
         for set_id, open_set in self.sets.items():
-            if set_id not in self._released_ids and self._is_set_dropped(open_set):
-                continue  # Its sum does not exist. It is checked again if it is restored.
+            end_s = self._find_void_time_s(open_set)
             members = (self.deposits[member.digest] for member in open_set.members)
-            count = sum(
-                item.frame.public.is_exclusive and not has_known_sum(item.voter_index, set_id)
-                for item in members
-            )
+            voters = (item.voter_index for item in members if item.frame.public.is_exclusive)
+            count = sum(not has_known_sum(voter, set_id, end_s) for voter in voters)
             if count < PROMISED_MIN_SET_SIZE:
                 raise ViolationError("P2", f"a set has only {count} ballots that no peer sum has")
 
@@ -150,16 +149,9 @@ class DepositMonitor:
             for item in list_recorded_deposits(entry, verdict)
         }
 
-    def has_dropped_last_set(self) -> bool:
-        """Return whether a recovery without the trustees has dropped the last set that opened."""
-        if not self.sets or not self._are_trustees_waived():
-            return False
-        return self._is_opening_dropped(next(reversed(self.sets.values())))
-
-    def is_set_lost(self, set_id: bytes) -> bool:
-        """Return whether a recovery without the trustees dropped the set, and it did not return."""
-        open_set = self.sets.get(set_id)
-        return bool(open_set) and self._are_trustees_waived() and self._is_set_dropped(open_set)
+    def count_confirmations(self, set_id: bytes) -> int:
+        """Return how many trustees have confirmed the set, on any branch."""
+        return sum(item == set_id for item, _ in self._confirmations)
 
     def has_stored_shares(self, tables: Iterable[Table] = Table) -> bool:
         """Return whether the current disk of an honest server has a share of a deposit."""
@@ -174,14 +166,25 @@ class DepositMonitor:
         clusters = self._election.privacy.clusters.values()
         return [item for item in clusters if item.certified_voters and item.is_sum_available]
 
+    def _find_first_deal_s(self, cluster_id: bytes) -> float:
+        return next(x.time_s for x in self._election.outcomes.deals if x.cluster_id == cluster_id)
+
+    def _find_void_time_s(self, open_set: OpenSet) -> float:
+        """Return since when no trustee may release `open_set`, or inf.
+
+        That is after a recovery dropped it with under `t` confirmations, until it is restored.
+        """
+        drop = self._election.losses.set_drops.get(open_set.set_id)
+        is_confirmed = self.count_confirmations(open_set.set_id) >= self._manifest.trustee_threshold
+        return drop.time_s if drop and not is_confirmed and self._is_set_dropped(open_set) else inf
+
     def _is_dropped_before(self, cluster_id: bytes, sum_id: bytes) -> bool:
         """Return whether a recovery dropped `cluster_id` before the ledger opened `sum_id`.
 
         Only a voter's own device then knows of the first sum.
         """
         election, opening_s = self._election, self._opening_times_s.get(sum_id, -inf)
-        deals = (item for item in election.outcomes.deals if item.cluster_id == cluster_id)
-        dealt_s = next(deals).time_s
+        dealt_s = self._find_first_deal_s(cluster_id)
         return any(
             dealt_s < item.end_s and item.start_s <= opening_s
             for item in election.ledger.recoveries
@@ -270,12 +273,9 @@ class DepositMonitor:
         """Return the last set of `voter`, unless a recovery may drop it and has done so."""
         if (open_set := self._sets_by_voter.get(voter)) is None:
             return None
-        is_droppable = open_set.set_id not in self._released_ids or self._are_trustees_waived()
+        is_waived = self._election.losses.is_dropped_by_waiver(open_set.set_id)
+        is_droppable = open_set.set_id not in self._released_ids or is_waived
         return None if is_droppable and self._is_set_dropped(open_set) else open_set
-
-    def _are_trustees_waived(self) -> bool:
-        disks = (disk for host in self._election.world.hosts for disk in host.list_disks())
-        return any(LedgerStore(disk).read_trustee_waiver() for disk in disks)
 
     def _is_opening_dropped(self, open_set: OpenSet) -> bool:
         """Return whether the ledger has a recovery, and no SetOpened of `open_set`."""

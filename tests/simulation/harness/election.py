@@ -37,6 +37,7 @@ from tests.simulation.harness.event_loop import VirtualEventLoop
 from tests.simulation.harness.ledger_monitor import LedgerMonitor
 from tests.simulation.harness.outcome_monitor import OutcomeMonitor
 from tests.simulation.harness.privacy_monitor import PrivacyMonitor
+from tests.simulation.harness.recovery_monitor import RecoveryMonitor
 from tests.simulation.harness.time_monitor import TimeMonitor
 from tests.simulation.harness.trustees import SimulatedTrustee
 from tests.simulation.harness.violations import ViolationError
@@ -160,6 +161,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.outcomes = OutcomeMonitor(self.world)
         self.time = TimeMonitor(self)
         self.deposits = DepositMonitor(self)
+        self.losses = RecoveryMonitor(self)
         monitors = (self.ledger, self.privacy, self.outcomes, self.deposits)
         self.frame_observers = [monitor.check_frame for monitor in monitors]
         # A key directory survives the loss of its data directory.
@@ -167,6 +169,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.devices: list[SimulatedDevice] = []
         self.reserve_devices: list[SimulatedDevice] = []
         self.trustees: list[SimulatedTrustee] = []
+        self.corrupt_trustees: set[int] = set()
         self._exit_stack = ExitStack()
         self.sockets: list[DeviceSocket] = []
         self.marked_voters: set[int] = set()  # for whom the officer has submitted a postal mark
@@ -427,6 +430,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self._powered_off_servers.discard(runtime.server_index)
         self.ledger.attach_node(node)
         self.deposits.attach_node(node)
+        self.losses.attach_node(node)
         node.context.machine.subscribe(self._handle_grace_end, GraceEnded)
         list_outages = node.clock.list_outages
         node.clock.list_outages = lambda: self.omit_skipped_time(list_outages())

@@ -144,8 +144,8 @@ def _is_receipt_dropped(election: SimulatedElection, history: DeviceHistory) -> 
     if history.cluster_id is None:
         return False
     cluster_id = bytes.fromhex(history.cluster_id)
-    if election.deposits.is_set_lost(cluster_id):
-        return any(history.finish_s < item.end_s for item in election.ledger.recoveries)
+    if cluster_id in election.deposits.sets:
+        return election.losses.is_receipt_lost(cluster_id, history.finish_s)
     return _is_reversible(election, history.voter_index, cluster_id, history.finish_s) and all(
         entry.subtotal.cluster_id != cluster_id for entry in election.ledger.subtotals
     )

@@ -89,6 +89,7 @@ def corrupt_trustee(election: SimulatedElection, trustee: SimulatedTrustee) -> N
         return encode_entry(sign_trustee_entry(manifest, signing_key, entry))
 
     election.fault_names.append("malicious_trustee")
+    election.corrupt_trustees.add(trustee.index)
     trustee.network.rewrite_entry = rewrite_entry
 
 

@@ -6,16 +6,9 @@ from functools import partial
 from math import inf
 from random import Random
 
-from ruvera.election.deposit_entries import (
-    DepositsRecorded,
-    DepositSummary,
-    SetConfirmed,
-    SetRestored,
-    compute_fallback_digest,
-)
+from ruvera.election.deposit_entries import SetConfirmed, SetRestored
 from ruvera.runtime import Table
 from ruvera.serialization import Record
-from tests.simulation.harness.deposit_monitor import list_recorded_deposits
 from tests.simulation.harness.final_checks import (
     check_device_histories,
     check_grace,
@@ -234,27 +227,10 @@ def _check_election_without_evidence(election: TrusteeAttackElection) -> None:
 
 def _check_confirmed_sets(election: TrusteeAttackElection, set_ids: set[bytes]) -> None:
     """Require each set that an honest trustee confirmed, unless a member has another ballot."""
-    state = election.get_state()
-    last_digests: dict[int, bytes] = {}  # By voter, of the recorded deposits.
-    for _, entry, verdict in election.ledger.entries:
-        if verdict.is_accepted and isinstance(entry, DepositsRecorded):
-            deposits = list_recorded_deposits(entry, verdict)
-            last_digests.update((item.voter_index, item.digest) for item in deposits)
-
-    def has_other_deposit(item: DepositSummary) -> bool:
-        """An upgrade and its fallback are one deposit."""
-        digest = last_digests.get(item.voter_index, item.digest)
-        is_same = item.digest in (digest, compute_fallback_digest(digest))
-        return not is_same and digest != compute_fallback_digest(item.digest)
-
-    for restoration in list_entries(election, SetRestored):
-        if any(map(has_other_deposit, restoration.deposits)):
-            raise ViolationError("P1", "a restored set has replaced a recorded deposit")
+    losses, deposits = election.losses, election.get_state().deposits
+    if any(losses.has_other_deposit(item.deposits) for item in list_entries(election, SetRestored)):
+        raise ViolationError("P1", "a restored set has replaced a recorded deposit")
     for set_id in sorted(set_ids):
-        if not state.deposits.is_set(set_id) and not any(
-            state.get_receipt_index(member.voter_index) is not None
-            or state.deposits.is_exposed(member.voter_index)
-            or has_other_deposit(member.summary)
-            for member in election.deposits.sets[set_id].members
-        ):
+        open_set = election.deposits.sets[set_id]
+        if not deposits.is_set(set_id) and not losses.has_restoration_obstacle(open_set):
             raise ViolationError("P1", f"the dropped set {set_id.hex()[:6]} was not restored")

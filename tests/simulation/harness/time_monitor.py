@@ -47,6 +47,7 @@ class TimeMonitor:
         self._election = election
         self._processes = WeakKeyDictionary()
         self._samples = []  # the true time, and the live processes
+        self._quorum_samples = []  # `world.now_s`, and whether a quorum could take a deposit
         self._late_servers = set()
         self._last_admission_s = 0.0
         self._backlog_times_s = {}  # by honest server, when it last had a backlog
@@ -156,6 +157,21 @@ class TimeMonitor:
                 if is_late and not node.clock.has_grace_expired():
                     self._late_servers.add(host.index)
         self._samples.append((time_s, live_processes))
+        live_count = len(live_processes) + len(self._election.malicious_servers)
+        self._quorum_samples.append((world.now_s, live_count >= self._election.manifest.quorum))
+
+    def find_live_period_s(self, min_start_s, duration_s):
+        """Return the first time from `min_start_s` on after which a quorum stayed live so long.
+
+        Both times are values of `world.now_s`. Without such a period, return `min_start_s`.
+        """
+        start_s = min_start_s
+        for time_s, is_live in self._quorum_samples:
+            if time_s > start_s + duration_s:
+                return start_s
+            if time_s >= start_s and not is_live:
+                start_s = time_s + SAMPLE_INTERVAL_S
+        return min_start_s
 
     def _is_admission_void(self, time_s, state):
         """Return whether `state` lags behind a committed GraceEnded, which no ballot may follow."""

@@ -81,7 +81,8 @@ class TrustMonitor(LedgerMonitor):
             verdict = append_payload(payload, known_verdict, is_prevalidated, get_root)
             extend_log(index, (payload, verdict), is_computed=known_verdict is None)
             # A payload that does not decode reaches no listener.
-            if self._is_replaying_dropped(node, index, (payload, verdict)):
+            is_committed = index < context.replica._context.log.committed_size
+            if is_committed and self._is_replaying_dropped(node, index, (payload, verdict)):
                 self.servers_with_dropped_commits.add(context.runtime.server_index)
             return verdict
 

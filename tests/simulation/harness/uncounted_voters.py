@@ -25,8 +25,11 @@ def classify_voters(election: SimulatedElection) -> dict[int, str]:
     state, devices = election.get_state(), [*election.reserve_devices, *election.devices]
     voters = {item.row.voter_index for item in devices if _has_stayed(election, item)}
     voters -= election.marked_voters.intersection(state.amendments.postal_voters)
-    has_too_few_voters = len(voters) < PROMISED_MIN_SET_SIZE
-    voters -= {item.row.voter_index for item in devices if item.row.behavior != "honest"}
+    malicious_voters = {item.row.voter_index for item in devices if item.row.behavior != "honest"}
+    honest_voters = {item.row.voter_index for item in devices} - malicious_voters
+    ballot_count = state.ballot_count + sum(map(state.has_deposit, honest_voters))
+    has_too_few_voters = max(len(voters), ballot_count) < PROMISED_MIN_SET_SIZE
+    voters -= malicious_voters
     reserve_cause = (
         "too_few_voters" if has_too_few_voters else _explain_short_reserve(election, voters)
     )
@@ -86,17 +89,33 @@ def _list_reserve_losses(election: SimulatedElection) -> list[tuple[float, str]]
         for time_s, entry in entries
         if isinstance(entry, SetOpened) and entry.statements
     ]
-    void_times_s = [time_s for time_s, entry in entries if isinstance(entry, DepositVoided)]
+    # Each set leaves a whole reserve, so only later voids can end it.
+    set_s = max((time_s for time_s, entry in entries if isinstance(entry, SetOpened)), default=0)
+    void_times_s = [x for x, entry in entries if isinstance(entry, DepositVoided) and x >= set_s]
     if len(void_times_s) > PROMISED_RESERVE_MARGIN:
         losses.append((void_times_s[-1], "reserve_voided"))
     if _is_reserve_dropped(election):
         losses.append((election.ledger.recoveries[-1].end_s, "reserve_dropped"))
-    if election.deposits.has_dropped_last_set():
+    if _is_reserve_in_dropped_set(election):
         # Until the restoration, the ledger takes the set's deposits for its reserve.
         times_s = [time_s for time_s, entry in entries if isinstance(entry, SetRestored)]
         times_s += [recovery.end_s for recovery in election.ledger.recoveries]
         losses.append((max(times_s, default=0), "reserve_in_dropped_set"))
     return losses
+
+
+def _is_reserve_in_dropped_set(election: SimulatedElection) -> bool:
+    """Return whether a last set lacked only the deposits of a set that a waiver has dropped.
+
+    A trustee must remember that set, and it must be the last one that opened.
+    """
+    open_set = next(reversed(election.deposits.sets.values()), None)
+    if open_set is None or not election.losses.is_dropped_by_waiver(open_set.set_id):
+        return False
+    pending_count = election.get_state().deposits.pending.exclusive_count
+    spent_count = election.losses.count_spent_deposits(open_set)
+    is_remembered = election.deposits.count_confirmations(open_set.set_id) > 0
+    return is_remembered and pending_count < PROMISED_MIN_SET_SIZE <= pending_count + spent_count
 
 
 def _is_reserve_dropped(election: SimulatedElection) -> bool:
@@ -116,8 +135,9 @@ def _is_reserve_dropped(election: SimulatedElection) -> bool:
 
 
 def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice]) -> bool:
-    """Return whether a recovery has dropped the ballot and no device stayed to send it again."""
-    if election.get_state().has_deposit(devices[0].row.voter_index):
+    """Return whether the ballot was lost in a recovery, and no device stayed to send it again."""
+    voter = devices[0].row.voter_index
+    if election.get_state().has_deposit(voter) or not election.losses.are_deposits_lost(voter):
         return False
     answered_devices = [item for item in devices if item.has_receipt or item.deposit_s is not None]
     if not answered_devices or not election.ledger.recoveries:
@@ -126,9 +146,15 @@ def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice])
     resumptions_s = [time_s for time_s, entry, _ in entries if isinstance(entry, VotingResumed)]
     recovery_end_s = election.ledger.recoveries[-1].end_s
     resumption_s = max([recovery_end_s, *resumptions_s])
-    # A recovery drops no later answer, and a deposit can be repeated only once voting resumes.
+
+    def has_left_early(device: SimulatedDevice) -> bool:
+        """A deposit can be repeated only once voting resumes, and while a quorum is live."""
+        stay_s = compute_promised_stay_s(device.row.rtt_ms)
+        return device.finish_s <= election.time.find_live_period_s(resumption_s, stay_s) + stay_s
+
+    # A recovery drops no later answer.
     return all(
         (item.finish_s if item.has_receipt else item.deposit_s) <= recovery_end_s
-        and item.finish_s <= resumption_s + compute_promised_stay_s(item.row.rtt_ms)
+        and has_left_early(item)
         for item in answered_devices
     )
