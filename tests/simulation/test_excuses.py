@@ -103,7 +103,7 @@ def test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum(ele
 
 @pytest.mark.parametrize(
     ("do_servers_keep_shares", "fetching_trustee_count", "expected_outcome"),
-    [(False, 0, "dropped"), (True, 0, UNEXPLAINED), (False, 3, UNEXPLAINED)],
+    [(False, 0, "dropped"), (True, 0, UNEXPLAINED), (False, 1, UNEXPLAINED)],
 )
 def test_deposit_that_a_recovery_keeps_may_be_lost_only_with_its_shares(
     election, monkeypatch, do_servers_keep_shares, fetching_trustee_count, expected_outcome

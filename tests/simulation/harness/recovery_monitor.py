@@ -194,9 +194,8 @@ class RecoveryMonitor:
         contents = {item.index: _read_disks([item.host]) for item in trustees}
         for digest in unstored_digests.intersection(digests):
             frame = election.deposits.deposits[digest].frame
-            holder_count = sum(
+            self._deletions[digest] = not any(
                 get_encrypted_share(manifest, frame, index) in content
                 for index, content in contents.items()
             )
-            self._deletions[digest] = holder_count < manifest.trustee_threshold
         self._deletions = dict.fromkeys(digests, False) | self._deletions
