@@ -53,6 +53,21 @@ def test_slow_clock_does_not_admit_a_newcomer(voter):
     assert open_in_grace(voter, -120) == "too_late"
 
 
+@pytest.mark.parametrize(("begin_offset_s", "is_welcomed"), [(-1, True), (10, False)])
+def test_unproven_grace_admits_only_a_timely_voter_and_refuses_none(
+    voter, begin_offset_s, is_welcomed
+):
+    closes_at_s = voter.ledger.manifest.closes_at_s
+    open_ballot(voter, closes_at_s + begin_offset_s)
+    welcome = create_welcome(voter.ledger, period=frames.Period.GRACE, time_until_close_ms=-20_000)
+    voter.wall_time_s, device = closes_at_s + 20, voter.load_device()
+    device.open()
+    for device.gateway_name in ("first", "second", "third"):
+        step = device.handle_frame(encode(welcome))
+        assert step.result is None and (step.retry_after_s is None) == is_welcomed
+    assert (device.status is not None) == is_welcomed
+
+
 def test_revoked_code_is_reported_as_such_in_the_grace(voter):
     assert open_in_grace(voter, voter_key=None) == "wrong_code"
 

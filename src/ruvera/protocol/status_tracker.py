@@ -111,8 +111,12 @@ class StatusTracker:
                 deposit_entry is None or is_final_close(welcome.grace_entry)
             ):
                 return self._refuse_closed(welcome.grace_entry, welcome.period)
-            if period is Period.GRACE and self._clock.has_begun_late(welcome, self.closes_at_s):
+            is_late = self._clock.has_begun_late(welcome, self.closes_at_s)
+            if is_late and period is Period.GRACE:
                 return self._refuse_if_confirmed(RefusalReason.TOO_LATE, welcome.period)
+            # Only the refusal needs GraceStarted, which malicious servers can delay.
+            if is_late and welcome.period is Period.GRACE and welcome.grace_entry is None:
+                return Step(retry_after_s=0.0)
         if self.is_casting and state.receipt is not None:
             is_agreed = self._claims.confirm_denial(None, self.gateway_name)
             return self.end_cast() if is_agreed else Step(retry_after_s=0.0)

@@ -103,9 +103,10 @@ export class StatusTracker {
       if (provenPeriod === "closed" && (!depositEntry || isFinalClose(welcome.graceEntry))) {
         return this.#refuseClosed(welcome.graceEntry, period);
       }
-      if (provenPeriod === "grace" && this.clock.hasBegunLate(welcome, this.closesAtS)) {
-        return this.#refuseIfConfirmed("too_late", period);
-      }
+      const isLate = this.clock.hasBegunLate(welcome, this.closesAtS);
+      if (isLate && provenPeriod === "grace") return this.#refuseIfConfirmed("too_late", period);
+      // Only the refusal needs GraceStarted, which malicious servers can delay.
+      if (isLate && period === "grace" && !welcome.graceEntry) return { retryAfterMs: 0 };
     }
     if (!this.state.attempt && period === "before_opening") {
       refusal = "not_open";

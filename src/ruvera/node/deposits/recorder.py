@@ -29,6 +29,8 @@ from ruvera.runtime import ConditionalTimer
 UPLOAD_TIMEOUT_S = 0.4 * PEER_TIMEOUT_S
 # A retry to holders that are only slow adds to their load, so the timeout follows the last upload.
 MAX_UPLOAD_TIMEOUT_S = 4 * PEER_TIMEOUT_S
+# Malicious servers of a bare quorum can withhold their attestations while the grace runs.
+DEGRADATION_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 # The device then repeats its deposit on another gateway.
 BATCH_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # The unrecorded deposits of one gateway fill at most this many batches.
@@ -147,6 +149,7 @@ class DepositRecorder:
             partial(self._submit_batch, digest, election_key),
             min(max(UPLOAD_TIMEOUT_S, 2 * self._upload_duration_s), MAX_UPLOAD_TIMEOUT_S),
             has_spares=not context.replica.lagging_servers or not self._placement.is_surging(),
+            degradation_timeout_s=context.loads.extend_timeout_s(DEGRADATION_TIMEOUT_S),
         )
         now_s = context.runtime.get_monotonic_s()
         self._batches[digest] = _Batch(summaries, upload, RetryingSubmitter(context), now_s)

@@ -1,7 +1,7 @@
 """The sender's side of an upload: enough durable copies, each with its holder's attestation."""
 
 from collections.abc import Callable
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 from ruvera.election.checkpoint import ServerSignature, verify_server_signature
@@ -28,6 +28,8 @@ class Upload:
 
     With `has_spares`, the first holders suffice without any one of three regions, so the loss of
     a holder that nobody has noticed yet costs no timeout.
+
+    After `degradation_timeout_s`, it no longer depends on any `f` servers of a bare quorum.
     """
 
     def __init__(
@@ -39,6 +41,7 @@ class Upload:
         on_stored: Callable[[Holders], None],
         timeout_s: float,
         has_spares: bool,
+        degradation_timeout_s: float = inf,
     ) -> None:
         self.digest = digest
         self._context = context
@@ -51,6 +54,7 @@ class Upload:
         self._targets = [self._own_index]
         self._signatures: dict[int, bytes] = {}
         self._is_stored = False
+        self._degradation_s = context.runtime.get_monotonic_s() + degradation_timeout_s
         spare_count = ceil(self._holder_count / 2) if has_spares else 0
         self._send_message(self._holder_count - 1 + spare_count)
 
@@ -93,15 +97,19 @@ class Upload:
 
     def _finish_if_stored(self) -> None:
         """As for a cluster's evidence, one copy is in another region unless none is live."""
-        if self._is_stored or len(self._signatures) < self._holder_count:
+        manifest, replica = self._context.manifest, self._context.replica
+        is_degraded = self._context.runtime.get_monotonic_s() >= self._degradation_s
+        silent_count = manifest.fault_limit if is_degraded else 0
+        required_count = min(self._holder_count, manifest.quorum - silent_count)
+        if self._is_stored or len(self._signatures) < required_count:
             return
-        replica = self._context.replica
         servers = sorted(self._signatures, key=self._is_local)[: self._holder_count]
-        is_only_region = replica.is_live and all(map(self._is_local, replica.live_servers))
-        if self._is_local(servers[0]) and not is_only_region:
-            return
+        if self._is_local(servers[0]):
+            remote_count = sum(not self._is_local(server) for server in replica.live_servers)
+            if not replica.is_live or remote_count > silent_count:
+                return
         self._is_stored = True
-        attesters = sorted(servers[: compute_attester_count(self._context.manifest)])
+        attesters = sorted(servers[: compute_attester_count(manifest)])
         attestations = (ServerSignature(server, self._signatures[server]) for server in attesters)
         self._on_stored(Holders(tuple(sorted(servers)), tuple(attestations)))
 

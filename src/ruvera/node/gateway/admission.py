@@ -125,9 +125,7 @@ def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None
     _verify_period_is_known(clock)
     if are_amendments_final(context, clock):
         return
-    # Without GraceStarted, it would let a newcomer cast after the closing time.
-    is_unproven = clock.period is Period.GRACE and context.state.grace_started_index is None
-    if is_unproven or not context.replica.is_on_live_branch:
+    if not context.replica.is_on_live_branch:
         raise UndecidedError
     if may_welcome_refuse(context, clock, frame):
         _verify_amendments_are_complete(context)
@@ -137,9 +135,13 @@ def may_welcome_refuse(context: NodeContext, clock: ElectionClock, frame: Open) 
     """Return whether the device may read the Welcome as a refusal that an amendment reverses."""
     if are_amendments_final(context, clock):
         return False
+    return not has_current_key(context, frame) or clock.period is Period.GRACE
+
+
+def has_current_key(context: NodeContext, frame: Open) -> bool:
+    """Return whether `frame.voter_key` is the voter's key in this server's ledger."""
     has_key = context.state.amendments.has_key(frame.voter_index)
-    is_own_key = has_key and context.electorate.get_public_key(frame.voter_index) == frame.voter_key
-    return not is_own_key or clock.period is Period.GRACE
+    return has_key and context.electorate.get_public_key(frame.voter_index) == frame.voter_key
 
 
 def verify_period(clock: ElectionClock) -> None:

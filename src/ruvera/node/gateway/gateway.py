@@ -204,16 +204,17 @@ class Gateway:
         self,
         session: Session,
         state: State,
-        callback: Callable[[], None],
+        on_passed: Callable[[], None],
+        on_failed: Callable[[], None],
         needs_all_commits: bool = True,
     ) -> None:
-        """Wait in `state` until this ledger is current. Otherwise the device tries again."""
+        """Wait in `state` until this ledger is current, or the barrier has timed out."""
 
         def handle_barrier(has_passed: bool) -> None:
             if session.state is state and has_passed:
-                callback()
+                on_passed()
             elif session.state is state:
-                session.redirect()
+                on_failed()
 
         if not self._context.replica.is_live:
             raise admission.UndecidedError
@@ -237,6 +238,7 @@ class Gateway:
                     session,
                     State.WELCOME_BARRIER,
                     lambda: self._handle_open(session, frame),
+                    lambda: self._handle_unconfirmed_open(session, frame),
                     needs_all_commits=may_refuse,
                 )
                 return
@@ -246,6 +248,24 @@ class Gateway:
             if not self._availability.is_available():
                 session.redirect()
         self._scheduler.enforce_session_limit()
+
+    def _handle_unconfirmed_open(self, session: Session, frame: frames.Open) -> None:
+        """Send a Welcome that cannot refuse the voter, or else redirect the device.
+
+        A malicious server of a bare quorum can fail every barrier while the grace runs.
+        """
+        context = self._context
+        if (
+            self._clock.period is frames.Period.GRACE
+            and context.is_voting_live
+            and context.replica.is_on_live_branch
+            and admission.has_current_key(context, frame)
+            and not needs_receipt_barrier(context, frame.voter_index)
+        ):
+            self._idle.add_session(session, frame, has_grace_proof=False)
+            self._scheduler.enforce_session_limit()
+        else:
+            session.redirect()
 
     def _handle_hello(self, session: Session, hello: frames.Hello) -> None:
         context = self._context
@@ -261,7 +281,10 @@ class Gateway:
                     raise
                 # This ledger may lack the grant of a new code.
                 self._call_after_barrier(
-                    session, State.HELLO_BARRIER, lambda: self._handle_hello(session, hello)
+                    session,
+                    State.HELLO_BARRIER,
+                    lambda: self._handle_hello(session, hello),
+                    session.redirect,
                 )
                 return
             self._scheduler.handle_cast(Cast(self._environment, session, hello, join_id))

@@ -51,9 +51,16 @@ class IdleSessions:
     def __len__(self) -> int:
         return len(self.open_frames)
 
-    def add_session(self, session: Session, frame: frames.Open) -> None:
-        """Send `session` the Welcome for the untrusted `frame`, and keep it up to date."""
+    def add_session(
+        self, session: Session, frame: frames.Open, has_grace_proof: bool = True
+    ) -> None:
+        """Send `session` the Welcome for the untrusted `frame`, and keep it up to date.
+
+        Without `has_grace_proof`, a device that began late asks another gateway.
+        """
         schedule = self._refresh_schedule()
+        if not has_grace_proof:
+            schedule = schedule._replace(grace_index=None)
         session.set_state(State.IDLE)
         self.open_frames[session] = frame
         self._send_welcome(session, schedule, frame)
