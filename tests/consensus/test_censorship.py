@@ -1,6 +1,6 @@
 """Followers depose a leader that ignores their submissions, and no other."""
 
-from itertools import count, product
+from itertools import count
 
 import pytest
 from msgspec.structs import replace
@@ -21,6 +21,7 @@ from ruvera.consensus.submissions import (
 )
 from ruvera.election.entries import TermStarted, encode_entry
 from ruvera.election.limits import compute_max_subtotal_bytes
+from ruvera.election.manifest import MAX_SERVER_COUNT
 from tests.consensus.support.large_rounds import deliver_large_round
 from tests.consensus.support.messages import request_vote
 from tests.support.malicious_replica import Attack
@@ -140,24 +141,14 @@ def test_flood_through_relays_starves_no_submission():
     assert cluster.find_leader() == leader
 
 
-SHARE_OVERRUN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K467: has_capacity ignores the payload's size"
-)
-
-
-@pytest.mark.parametrize(
-    ("fault_limit", "payload_size"),
-    [
-        *product([1, 2, 4], [8, 16 * 1024]),
-        pytest.param(16, MAX_PAYLOAD_BYTES, marks=SHARE_OVERRUN_BUG),
-    ],
-)
+@pytest.mark.parametrize("fault_limit", [1, 2, 4, 8, 16, 49, (MAX_SERVER_COUNT - 1) // 4])
+@pytest.mark.parametrize("payload_size", [8, 16 * 1024, MAX_PAYLOAD_BYTES])
 def test_malicious_and_forwarding_senders_leave_room_in_the_queue(fault_limit, payload_size):
     queue, numbers = SubmissionQueue(fault_limit), count()
     for sender in (FORWARDING_SENDER, *range(fault_limit)):
         while queue.has_capacity(sender, payload := next(numbers).to_bytes(payload_size)):
             queue.add_payload(sender, payload)
-    assert queue.has_capacity(fault_limit, b"honest")
+    assert queue.has_capacity(fault_limit, b"honest".ljust(payload_size))
 
 
 def test_leader_is_deposed_only_if_a_quorum_suspects_it():

@@ -37,12 +37,13 @@ class SubmissionQueue:
     def has_capacity(self, sender: int, payload: bytes) -> bool:
         """Return whether `payload` is within the limits, and no retry of an uncommitted one."""
         share = FORWARDED_SHARE if sender == FORWARDING_SENDER else self._direct_share
-        entry_count = max(len(self._senders), self._entry_counts[sender] / share)
-        byte_count = max(self._total_bytes, self._byte_counts[sender] / share)
+        entry_count = max(len(self._senders) + 1, (self._entry_counts[sender] + 1) / share)
+        byte_count = max(self._total_bytes, (self._byte_counts[sender] + len(payload)) / share)
         return (
             payload not in self._senders
-            and entry_count < MAX_UNCOMMITTED_ENTRIES
-            and byte_count < MAX_UNCOMMITTED_BYTES
+            and entry_count <= MAX_UNCOMMITTED_ENTRIES
+            # With a `fault_limit` of about 90 or more, one payload can exceed a share.
+            and (byte_count <= MAX_UNCOMMITTED_BYTES or not self._entry_counts[sender])
         )
 
     def add_payload(self, sender: int, payload: bytes) -> None:

@@ -25,3 +25,22 @@ test.for([
     parameters.isAccepted ? { isFinalStatus: true } : { retryAfterMs: 0, needsAgreement: true },
   );
 });
+
+test.for([
+  { beginOffsetS: -1, isWelcomed: true },
+  { beginOffsetS: 10, isWelcomed: false },
+])("an unproven grace admits only a timely voter, and refuses none: %o", async (parameters) => {
+  const frame = decodeServerFrame(getDeviceVector("welcome").frame);
+  if (frame.tag !== "welcome") throw new Error(`expected a welcome frame, got ${frame.tag}`);
+  const claims = new ServerClaims(manifest);
+  const depositor = new Depositor(manifest, credential, claims);
+  const tracker = new StatusTracker(manifest, credential, election, claims, depositor);
+  tracker.state.began_at_s = manifest.closesAtS + parameters.beginOffsetS;
+  vi.spyOn(Date, "now").mockReturnValue(1000 * (manifest.closesAtS + 20));
+  for (const gatewayName of ["first", "second", "third"]) {
+    tracker.gatewayName = gatewayName;
+    expect(
+      await tracker.handleWelcome({ ...frame, period: "grace", timeUntilCloseMs: -20_000 }),
+    ).toEqual(parameters.isWelcomed ? null : { retryAfterMs: 0 });
+  }
+});
