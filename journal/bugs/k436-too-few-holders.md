@@ -1,16 +1,37 @@
-# K436: the grace runs while too few servers store deposits
+# K436, K531: malicious servers of a bare quorum let the grace run without serving
 
-**Open.** Seed 42000083 of `attacks` with the bounded ballot found it. Two connected members were told that voting had closed. Neither had a proof or a receipt.
+**Both are fixed.** Seeds 42000083 (bounded ballot) and [44001181](k530-last-seeds.md) of `attacks` found them. Connected, timely members were told that voting had closed.
 
-**Cause.** A deposit needs five holders, and the ledger a quorum. In the seed, a partition split seven honest servers into three and four. The two malicious ones reached both sides, kept the ledger live, and stored no deposit.
-The grace counts the ledger's live time, so it ran out. The directed test has three of eight servers down, and one that attests nothing. The fault must last for the whole grace, and can hit every member who casts in it.
+**Cause.** The grace counts the ledger's live time, for which a malicious server only has to acknowledge heartbeats. Three further steps of a cast needed that server too.
+
+| Step | It needed | Now |
+| --- | --- | --- |
+| A Welcome after the closing time (K531) | GraceStarted, and so a majority's statements | The gateway sends the Welcome without that entry. Only a device that began late needs it, and that one asks another gateway. |
+| The same Welcome (K531) | A read barrier, and so `Q` replies | After a failed barrier, a voter with the current key gets the Welcome without that entry. It cannot cause a refusal. |
+| A deposit (K436) | `min(5, majority)` holders, in two regions | After 2 s, `Q - f` holders suffice, and one region if at most `f` servers are live in the others. |
+
+**The rule:** besides the commit, nothing that a timely member needs depends on more than the `Q - f` honest servers of a quorum. No ledger rule, frame or count of the grace changed.
 
 | Option | Assessment |
 | --- | --- |
-| Accept fewer holders after a timeout | `f + 1` include an honest one, but a deposit and its evidence would survive fewer lost disks. It changes a ledger rule. |
-| A gateway whose uploads time out reports a backlog | That pauses the grace only if a majority reports it, and only for five minutes. The seed had three such gateways. |
-| A server is live only if enough holders attest its probes | It removes the cause, but lets `f` servers of a bare quorum stop the grace, and adds messages to every server. |
+| **Serve without the `f` servers** | It leaves them nothing to withhold, and gives them no way to move the deadline. |
+| Count the grace only from GraceStarted | Not built. It covers one of the three steps. Gateways would admit timely devices for longer than `grace_s`, or refuse them all at the closing time. |
+| Pause the grace unless enough holders attest probes | Not built. A malicious holder attests the probes and still withholds the deposits. In seed 44001181 it did attest other deposits. |
+| Pause when a gateway's uploads time out | Not built. The seed had three such gateways of nine, so a minority's reports would have to move the deadline. |
 
-None was built. Start the missing servers, and extend before the grace ends.
+**Cost.** With the default `f`, the holder count falls only with 6, 8 or 9 servers, and by one. The ledger has always accepted such entries, and the attesters are as many as before. The other servers copy the deposit as usual.
+A set's evidence still waits for all its holders, which delays the receipt but loses no ballot.
 
-**Test.** `tests/simulation/test_too_few_holders.py` has a strict expected failure. No monitor excuses it, so such seeds keep failing.
+**Measured** in the directed test with eight servers, of which three are down and one withholds. The member began before the closing time, and reaches a server 4 s after it.
+
+| Withheld | The proof, in seconds after the closing time |
+| --- | --- |
+| Statements | 4.7 |
+| Barrier replies | 6.6 |
+| Attestations | 6.8 |
+| All three | 8.6 |
+
+So such a server can still cost a member who casts in the last 4 s of the grace, as the [threat model](../../docs/threat-model.md) states.
+
+**Tests.** `tests/simulation/test_withholding_quorum.py` withholds each kind of message for the whole grace, and checks that a late member stays uncounted.
+`tests/node/test_upload.py` has the bounds on holders and regions, and `test_begin_time.py` and `status-tracker.test.ts` the devices' rule.

@@ -9,6 +9,7 @@ from ruvera.node.context import NodeContext
 from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S
 from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
     Hello,
@@ -119,13 +120,24 @@ def _verify_period_is_known(clock: ElectionClock) -> None:
         raise UndecidedError
 
 
+def _is_awaiting_grace_start(context: NodeContext, clock: ElectionClock) -> bool:
+    """Return whether GraceStarted, from which `grace_ballot_count` counts, is about to commit.
+
+    The grace runs meanwhile, so the wait is bounded: malicious servers can delay that entry.
+    """
+    if clock.period is not Period.GRACE or context.state.grace_started_index is not None:
+        return False
+    grace_s = context.manifest.grace_s
+    return grace_s - clock.get_remaining_grace_s() < min(STATEMENT_TIMEOUT_S, grace_s / 3)
+
+
 def verify_open(context: NodeContext, clock: ElectionClock, frame: Open) -> None:
     """Verify `frame`, and that this server's Welcome would tell the device the true state."""
     _verify_election(context, frame)
     _verify_period_is_known(clock)
     if are_amendments_final(context, clock):
         return
-    if not context.replica.is_on_live_branch:
+    if _is_awaiting_grace_start(context, clock) or not context.replica.is_on_live_branch:
         raise UndecidedError
     if may_welcome_refuse(context, clock, frame):
         _verify_amendments_are_complete(context)
