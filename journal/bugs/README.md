@@ -324,13 +324,13 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K433 | fixed, in the monitor: a server that had yet to apply the end of the grace counted as admitting after it | test_planted_time_bugs.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
 | K434 | fixed: a new leader left old ticks uncommitted, which put a false outage on the certificate | test_pending_ticks.py | [k434-pending-ticks](k434-pending-ticks.md) |
 | K435 | fixed, in the monitor: it missed a restored disk whose dropped entries do not decode | seed 42000156 of `trustees` | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
-| K436 | open (xfail): the grace runs while a malicious server of a bare quorum stores no deposit | test_too_few_holders.py | [k436-too-few-holders](k436-too-few-holders.md) |
+| K436 | fixed: the grace ran while a malicious server of a bare quorum stored no deposit | test_withholding_quorum.py | [k436-too-few-holders](k436-too-few-holders.md) |
 | K437 | no bug of the product: slow monotonic clocks add up to a pause, whose extension window exceeds the scenario's timeout | seed 42000872 of `honest --mirror` | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
 | K438 | fixed, in the monitor: it did not allow for the receipt of a set that a waiver had lost | test_campaign.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md) |
 | K450 | fixed: three messages named `ruvera trustee` instead of `ruvera trustee run` | test_deposit_servers.py; test_recovery_with_trustees.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
 | K451 | fixed: `cancel withdraw` read as if there had been no request | tests/admin/test_decision_commands.py | [manual-against-the-product](../reviews/manual-against-the-product.md) |
 | K465, K466 | fixed before any release: a false queue outlasted the grace, on a device with a slow clock or after a referral to an accomplice | tests/simulation/test_lying_gateway.py | [k465-false-queue-and-slow-clock](k465-false-queue-and-slow-clock.md) |
-| K467 | open (xfail) for `f` of 8 or more, and otherwise fixed: one follower could fill the leader's queue through relays or batchers, starve every entry and depose an honest leader | tests/consensus/test_censorship.py::test_flood_through_relays_starves_no_submission | [k467-flood-through-relays](k467-flood-through-relays.md) |
+| K467 | fixed: one follower could fill the leader's queue through relays or batchers, starve every entry and depose an honest leader | tests/consensus/test_censorship.py::test_flood_through_relays_starves_no_submission | [k467-flood-through-relays](k467-flood-through-relays.md) |
 | K468 | a limit: a trustee whose restoration was refused cannot replace a lost one | test_dropped_sets.py::test_limit_trustee_whose_restoration_was_refused_cannot_replace_a_stopped_one | [restoration-and-the-reserve](../decisions/restoration-and-the-reserve.md) |
 | K469 | fixed: the reserve omitted the fallbacks that congested gateways hold | test_deposit_backlog.py::test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted | [k469-held-fallbacks-and-the-reserve](k469-held-fallbacks-and-the-reserve.md) |
 | K480 | fixed before any release: a double tap on the cast button could clear the page | web/tests/browser/many-questions.test.ts | [k480-double-tap-clears-the-page](k480-double-tap-clears-the-page.md) |
@@ -342,6 +342,6 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K520 | fixed before any release: in light traffic, fallbacks waited in a gateway's memory, and were lost with its region | test_deposit_backlog.py::test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic | [deposit-feedback](../decisions/deposit-feedback.md#one-rate-for-all-traffic) |
 | K521 | fixed, in the monitor: it required ten hidden ballots of a dropped set that no trustee had released | test_dropped_set_seed.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
 | K530 | open (xfail), in the monitor: it ignores an outage after a resumption | test_open_seeds.py | [k530-last-seeds](k530-last-seeds.md) |
-| K531 | open (xfail): the grace runs while gateways redirect each Open | test_open_seeds.py | [k530-last-seeds](k530-last-seeds.md) |
+| K531 | fixed: the grace ran while gateways redirected each Open | test_withholding_quorum.py | [k436-too-few-holders](k436-too-few-holders.md) |
 | K532 | a limit that the monitor did not know: a postal mark excludes the restoration of a set | test_dropped_sets.py::test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |
 | K533 | fixed: a deposit that only some trustees had fetched blocked the last set | test_lost_deposits.py::test_trustee_supplies_the_shares_that_the_servers_and_other_trustees_lack | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |

@@ -6,7 +6,7 @@
 
 | Step | It needed | Now |
 | --- | --- | --- |
-| A Welcome after the closing time (K531) | GraceStarted, and so a majority's statements | The gateway sends the Welcome without that entry. Only a device that began late needs it, and that one asks another gateway. |
+| A Welcome after the closing time (K531) | GraceStarted, and so a majority's statements | After 5 s of the grace, the gateway sends the Welcome without that entry. Only a device that began late needs it, and that one asks another gateway. |
 | The same Welcome (K531) | A read barrier, and so `Q` replies | After a failed barrier, a voter with the current key gets the Welcome without that entry. It cannot cause a refusal. |
 | A deposit (K436) | `min(5, majority)` holders, in two regions | After 2 s, `Q - f` holders suffice, and one region if at most `f` servers are live in the others. |
 
@@ -15,21 +15,22 @@
 | Option | Assessment |
 | --- | --- |
 | **Serve without the `f` servers** | It leaves them nothing to withhold, and gives them no way to move the deadline. |
+| Omit GraceStarted at once | Built first. After an outage across the closing time, 15 of 72 ballots then preceded that entry, and were missing from `grace_ballot_count`. An existing test caught that. |
 | Count the grace only from GraceStarted | Not built. It covers one of the three steps. Gateways would admit timely devices for longer than `grace_s`, or refuse them all at the closing time. |
 | Pause the grace unless enough holders attest probes | Not built. A malicious holder attests the probes and still withholds the deposits. In seed 44001181 it did attest other deposits. |
 | Pause when a gateway's uploads time out | Not built. The seed had three such gateways of nine, so a minority's reports would have to move the deadline. |
 
 **Cost.** With the default `f`, the holder count falls only with 6, 8 or 9 servers, and by one. The ledger has always accepted such entries, and the attesters are as many as before. The other servers copy the deposit as usual.
-A set's evidence still waits for all its holders, which delays the receipt but loses no ballot.
+A set's evidence still waits for all its holders, which delays the receipt but loses no ballot. If GraceStarted is over 5 s late, `grace_ballot_count` omits the clusters that precede it.
 
 **Measured** in the directed test with eight servers, of which three are down and one withholds. The member began before the closing time, and reaches a server 4 s after it.
 
 | Withheld | The proof, in seconds after the closing time |
 | --- | --- |
-| Statements | 4.7 |
+| Statements | 6.3 |
 | Barrier replies | 6.6 |
 | Attestations | 6.8 |
-| All three | 8.6 |
+| All three | 10.2 |
 
 So such a server can still cost a member who casts in the last 4 s of the grace, as the [threat model](../../docs/threat-model.md) states.
 

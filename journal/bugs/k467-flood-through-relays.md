@@ -5,6 +5,8 @@
   With the direct flood alone, it committed after 4.7 s. On 25 servers, a burst through the nine endorsers of a surge took all 8,192 entries of the queue.
 - **Cause.** The leader limits each sender to `1 / (f + 1)` of its queue, and charged a forwarded entry to the relay or batcher. Those forward for anyone, so one server could use the shares of many.
 - **Fix.** All forwarded entries have one share, of a quarter. The direct shares are smaller, so that `f` of them and that quarter leave room. The same entry now commits after 6.3 s.
+- **Second fix.** Each sender could exceed its share by one payload of 272 KB, so eight of them still filled the queue. The payload now counts before it is admitted.
+  From an `f` of about 90, a share is smaller than the largest payload, so a sender without an uncommitted entry is exempt from the limit on bytes. The test covers `f` up to 249, the maximum.
 - **Tests.** `test_flood_through_relays_starves_no_submission`, which fails without the fix, and `test_malicious_and_forwarding_senders_leave_room_in_the_queue`, in `tests/consensus/test_censorship.py`.
 
 | Option | Assessment |

@@ -26,6 +26,8 @@ A correction would start that stay after the outage, and needs an independent ch
 
 ## K531: seed 44001181 of `attacks`
 
+**Fixed**, together with K436, whose page has the design. The seed passed with the first version of the fix on 614ceea9.
+
 It has the trigger of [K436](k436-too-few-holders.md), a quorum that needs a malicious server, and a further cause. Voter 80 stayed, and was told that voting had closed. It had neither a proof nor a receipt.
 There are six servers, the quorum and the holder count are 4, and the grace is 30 s.
 
