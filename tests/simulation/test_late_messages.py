@@ -14,7 +14,9 @@ from tests.simulation.harness.scenarios import wait_for_cluster
 pytestmark = pytest.mark.parametrize("server_count", [8])
 
 
-def test_successor_ignores_a_late_confirmation_of_its_predecessors_set(election, monkeypatch):
+def test_successor_ignores_a_late_confirmation_of_its_predecessors_set(
+    election, monkeypatch, caplog
+):
     proposals, delayed_frames, deliver_to_server = [], [], DeviceSocket.deliver_to_server
 
     def is_later_proposal_of_predecessor(sender, receiver, message):
@@ -54,6 +56,7 @@ def test_successor_ignores_a_late_confirmation_of_its_predecessors_set(election,
     deliver_to_server(*delayed_frames[0])
     election.wait_until(lambda: election.get_state().ballot_count == 19, 5, "subtotal")
     assert not election.world.rejected_messages
+    assert "dropped a" not in caplog.text
 
 
 def test_coordinator_ignores_an_acknowledgement_after_its_cluster_has_ended(election):

@@ -1,28 +1,29 @@
 """The coordinator's side of the protocol: it checks and combines deals, confirmations and releases.
 
-Each `add_` method raises VerificationError for an invalid frame and ignores a repeated one.
+Each `add_` method ignores a repeated frame. Unless it takes a job's result, it raises
+VerificationError for an invalid one.
 """
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
-from ruvera.crypto.ballot import decode_remainder_commitment
-from ruvera.crypto.group import Point, decode_points, encode_points, encode_scalars
-from ruvera.crypto.signing import verify_signature
-from ruvera.crypto.vector_sharing import SumCollector, sum_commitments
+from ruvera.crypto.group import (
+    encode_points,
+    encode_scalars,
+    split_points,
+    sum_encoded_points,
+)
+from ruvera.crypto.vector_sharing import SumCollector
 from ruvera.election.cluster import MemberSignature
 from ruvera.election.deposit_entries import SetConfirmed
 from ruvera.election.entries import Subtotal
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import get_mac
-from ruvera.protocol.digests import (
-    compute_coefficients_digest,
-    compute_set_digest,
-    compute_shares_digest,
-)
+from ruvera.protocol.digests import compute_set_digest, compute_shares_digest
 from ruvera.protocol.evidence import (
     EVIDENCE_VERSION,
     Completion,
@@ -40,8 +41,14 @@ from ruvera.protocol.frames import (
     Proposal,
     Release,
 )
+from ruvera.protocol.reply_checks import (
+    DealVerdicts,
+    PublicDeal,
+    verify_deals,
+    verify_set_signatures,
+)
 from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
-from ruvera.protocol.shares import get_share, verify_deal_signature
+from ruvera.protocol.shares import get_share
 from ruvera.protocol.sizes import compute_share_size
 
 
@@ -58,26 +65,44 @@ class DealCollector:
         self._nonce = nonce
         self._joins = joins
         self._dealers: dict[int, Dealer] = {}
-        self._coefficients: dict[int, list[Point]] = {}
+        # The positions of each verified batch, and the sum of their commitments.
+        self._batch_sums: list[tuple[set[int], bytes]] = []
 
     def add_deal(self, position: int, deal: Deal) -> None:
-        """Check that `deal` is signed and shares exactly the ballot of the join at `position`."""
-        if position in self.deals:
-            return
-        cluster = self.cluster
-        if len(deal.shares) != cluster.size * self._share_size:
+        """Verify and keep `deal`, as a batch of one."""
+        if position not in self.deals:
+            verdicts = self.create_job([self.extract_public_deal(position, deal)])()
+            self.add_verified_deals([(position, deal)], verdicts)
+            if isinstance(error := verdicts.results[0], VerificationError):
+                raise error
+
+    def extract_public_deal(self, position: int, deal: Deal) -> PublicDeal:
+        """Return the part of `deal` that a job verifies, or raise VerificationError for a size."""
+        if len(deal.shares) != self.cluster.size * self._share_size:
             raise VerificationError(f"deal of position {position} lacks one share for each member")
-        shares_digest = compute_shares_digest(deal.shares)
-        digest = compute_coefficients_digest(deal.commitments, shares_digest)
-        verify_deal_signature(cluster, position, digest, deal.signature)
-        ballot = self._joins[position - 1].ballot
-        coefficients = decode_points(deal.commitments, cluster.threshold)
-        constraints = self._manifest.layout.constraints
-        if coefficients[0] != decode_remainder_commitment(constraints, ballot):
-            raise VerificationError(f"deal of position {position} does not share its ballot")
-        self.deals[position] = deal
-        self._dealers[position] = Dealer(position, ballot, digest, deal.signature)
-        self._coefficients[position] = coefficients
+        split_points(deal.commitments, self.cluster.threshold)
+        ballot, shares_digest = self._joins[position - 1].ballot, compute_shares_digest(deal.shares)
+        return PublicDeal(position, ballot, deal.commitments, shares_digest, deal.signature)
+
+    def create_job(self, deals: Sequence[PublicDeal]) -> Callable[[], DealVerdicts]:
+        """Return the job that verifies `deals`."""
+        return partial(verify_deals, self._manifest, self.cluster, deals)
+
+    def add_verified_deals(self, deals: Sequence[tuple[int, Deal]], verdicts: DealVerdicts) -> None:
+        """Keep the first valid deal of each position. `verdicts` is the result of their job."""
+        positions, is_sum_usable = set(), True
+        for (position, deal), result in zip(deals, verdicts.results, strict=True):
+            if isinstance(result, VerificationError):
+                continue
+            if position in self.deals:
+                is_sum_usable = False  # It includes this repeated deal.
+                continue
+            ballot = self._joins[position - 1].ballot
+            self.deals[position] = deal
+            self._dealers[position] = Dealer(position, ballot, result, deal.signature)
+            positions.add(position)
+        if positions and is_sum_usable:
+            self._batch_sums.append((positions, verdicts.commitments_sum))
 
     def list_voters_except(self, positions: Container[int]) -> tuple[int, ...]:
         """Return the members who are not at `positions`."""
@@ -85,7 +110,14 @@ class DealCollector:
 
     def build_draft(self, positions: Sequence[int]) -> Draft:
         """Return the draft for the set `positions`, which must be ascending."""
-        commitments = encode_points(sum_commitments(self._coefficients[item] for item in positions))
+        rows, remaining = [], set(positions)
+        for batch_positions, batch_sum in self._batch_sums:
+            if batch_positions <= remaining:
+                rows.append(batch_sum)
+                remaining -= batch_positions
+        rows += (self.deals[position].commitments for position in remaining)
+        columns = zip(*(split_points(row, self.cluster.threshold) for row in rows), strict=True)
+        commitments = rows[0] if len(rows) == 1 else encode_points(map(sum_encoded_points, columns))
         dealers = tuple(self._dealers[position] for position in positions)
         return Draft(EVIDENCE_VERSION, self._nonce, self.headers, dealers, commitments)
 
@@ -112,7 +144,19 @@ class ConfirmationCollector:
     def add_confirmation(self, position: int, signature: bytes, macs: bytes = b"") -> None:
         """Check and keep the confirmation of `position`. Only its receivers can check `macs`."""
         if position not in self.signatures:
-            verify_signature(self._cluster.keys.signing_keys[position - 1], self._digest, signature)
+            if error := self.create_job([MemberSignature(position, signature)])()[0]:
+                raise error
+            self.add_verified_confirmation(position, signature, macs)
+
+    def create_job(
+        self, signatures: Sequence[MemberSignature]
+    ) -> Callable[[], list[VerificationError | None]]:
+        """Return the job that verifies `signatures`."""
+        return partial(verify_set_signatures, self._cluster, self._digest, signatures)
+
+    def add_verified_confirmation(self, position: int, signature: bytes, macs: bytes) -> None:
+        """Keep a confirmation whose `signature` a job has verified."""
+        if position not in self.signatures:
             self.signatures[position] = signature
             self._macs[position] = macs
 

@@ -1,9 +1,13 @@
 """The first stage of a round: send the roster, reserve the voters and wait for their deals."""
 
+import logging
+from functools import partial
 from math import inf
+from typing import NamedTuple
 
 from ruvera.election.entries import ClusterOpened, encode_entry
 from ruvera.election.limits import MIN_SET_SIZE, compute_confirmation_quorum, compute_holder_count
+from ruvera.errors import InvariantError, VerificationError
 from ruvera.node.coordinator.confirming import Confirming
 from ruvera.node.coordinator.finishing import Dissolving
 from ruvera.node.coordinator.join_attestations import JoinAttestations
@@ -17,9 +21,12 @@ from ruvera.node.timing import (
 )
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, Deal, DissolveRequest
+from ruvera.protocol.reply_checks import DealVerdicts, PublicDeal
 from ruvera.protocol.roster import build_roster
 from ruvera.protocol.sizes import compute_share_size
 from ruvera.serialization import encode
+
+logger = logging.getLogger(__name__)
 
 # Both cover one TCP retransmission on a fast link. The shorter one applies while a member who is
 # left out soon has another cluster, and no surge fills the queues.
@@ -45,8 +52,18 @@ def compute_deal_timeout_s(
     return min(timeout_s * (1 + ticket.join.header.attempt**2), DEVICE_TIMEOUT_S)
 
 
+class _ReceivedDeal(NamedTuple):
+    voter: int
+    age_s: float
+    deal: Deal
+    public: PublicDeal
+
+
 class CollectingDeals(RoundStage):
-    """Collects deals until every member has dealt or timed out."""
+    """Collects deals until every member has dealt or timed out.
+
+    One job verifies the deals when this stage could end, and no decision precedes its result.
+    """
 
     def __init__(
         self, cluster_round: Round, lobby: int, message: StartCluster, deals: DealCollector
@@ -63,7 +80,10 @@ class CollectingDeals(RoundStage):
         placement = cluster_round.placement
         self._is_retry_quick = placement.traffic.is_heavy() and not placement.is_surging()
         self._quorum = compute_confirmation_quorum(deals.cluster.size)
-        self._threshold_age_s = self._last_deal_age_s = 0.0
+        self._batch: list[_ReceivedDeal] = []
+        self._unverified_count = 0  # In `_batch`, or in a job.
+        self._deal_ages_s: dict[int, float] = {}  # The arrival of each valid deal, by voter.
+        self._threshold_age_s = 0.0
         self._timer_age_s = inf
         self._dissolve_request: bytes | None = None
         other_count = compute_holder_count(context.manifest) - 1
@@ -86,15 +106,16 @@ class CollectingDeals(RoundStage):
         if isinstance(reply, Deal) and voter in self._pending_tickets:
             if is_first_gateway:
                 del self._pending_tickets[voter]
-            self._deals.add_deal(self._deals.positions[voter], reply)
-            self._pending_tickets.pop(voter, None)
-            self._last_deal_age_s = self.get_age_s()
-            if len(self._deals.deals) == self._deals.cluster.threshold:
-                self._threshold_age_s = self._last_deal_age_s
-            if self._dissolve_request is not None:
-                self.round.send_request(voter)
+            public = self._deals.extract_public_deal(self._deals.positions[voter], reply)
+            self._batch.append(_ReceivedDeal(voter, self.get_age_s(), reply, public))
+            self._unverified_count += 1
+            # Any server can claim a route, so only the deals of first gateways accumulate.
+            if not is_first_gateway or self._dissolve_request is not None:
+                self._verify_batch()
 
     def advance(self) -> None:
+        if not self._pending_tickets:
+            self._verify_batch()
         reservation = self.round.context.state.open_clusters.get(self.round.cluster_id)
         if reservation is None:
             if self.opening is None:
@@ -104,14 +125,17 @@ class CollectingDeals(RoundStage):
             return
         age_s = self.get_age_s()
         is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
-        can_propose = len(self._deals.deals) >= self._quorum and self._dissolve_request is None
+        deal_count = len(self._deals.deals) + self._unverified_count
+        can_propose = deal_count >= self._quorum and self._dissolve_request is None
         # Members of a failed gateway have come back on other gateways by then.
         is_overdue = age_s >= FAILURE_DETECTION_S
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
-        if can_propose and (positions := self._select_set(reservation.reserved_voters)):
+        if self._unverified_count:
+            self._verify_batch()
+        elif can_propose and (positions := self._select_set(reservation.reserved_voters)):
             # No dealer needs much longer for its confirmation than for its deal.
-            timeout_s = max(FAILURE_DETECTION_S, 2 * self._last_deal_age_s)
+            timeout_s = max(FAILURE_DETECTION_S, 2 * max(self._deal_ages_s.values()))
             stage = Confirming(self.round, self._deals, positions, self._holders, timeout_s)
             self.round.enter_stage(stage)
         elif is_final or (can_propose and not reservation.reserved_voters):
@@ -119,6 +143,36 @@ class CollectingDeals(RoundStage):
             self.round.enter_stage(Dissolving(self.round))
         elif is_overdue and not self._dissolve_request:
             self._request_dissolve()
+
+    def _verify_batch(self) -> None:
+        batch, self._batch = self._batch, []
+        if batch:
+            job = self._deals.create_job([item.public for item in batch])
+            self.round.context.runtime.run_job(job, partial(self._handle_verdicts, batch))
+
+    def _handle_verdicts(
+        self, batch: list[_ReceivedDeal], verdicts: DealVerdicts | VerificationError
+    ) -> None:
+        if isinstance(verdicts, VerificationError):
+            raise InvariantError("verify_deals raised instead of returning an error") from verdicts
+        if self.round.stage is not self:
+            return
+        self._unverified_count -= len(batch)
+        deals = [(item.public.position, item.deal) for item in batch]
+        self._deals.add_verified_deals(deals, verdicts)
+        for item, result in zip(batch, verdicts.results, strict=True):
+            if isinstance(result, VerificationError):
+                logger.warning("dropped a deal: %s", result)
+                continue
+            self._pending_tickets.pop(item.voter, None)
+            self._deal_ages_s.setdefault(item.voter, item.age_s)
+            if self._dissolve_request is not None:
+                self.round.send_request(item.voter)
+        ages_s, threshold = sorted(self._deal_ages_s.values()), self._deals.cluster.threshold
+        if len(ages_s) >= threshold:
+            self._threshold_age_s = ages_s[threshold - 1]
+        self._timer_age_s = inf  # The timeout may now be later than the timer that has fired.
+        self.advance()
 
     def _collect_attestations(self) -> None:
         """Build the opening from f + 1 attestations. An amendment restarts their collection."""
