@@ -87,8 +87,8 @@ async def start_with_tls_worker(deployment, monkeypatch):
         server.process_ids.append(child.pid)
         return child
 
-    def create_pool(settings, _worker_count):
-        server.pool = tls_worker_pool.TlsWorkerPool(settings, 1)
+    def create_pool(settings, _worker_count, add_verified_header):
+        server.pool = tls_worker_pool.TlsWorkerPool(settings, 1, add_verified_header)
         return server.pool
 
     def record_handshake(listener, tcp_socket):

@@ -218,8 +218,9 @@ from ruvera.server.tls_worker_messages import TlsWorkerSettings
 from ruvera.server.tls_worker_pool import TlsWorkerPool
 
 async def main():
-    settings = TlsWorkerSettings("test", "info", b"", os.fsencode(sys.argv[1]), None, "", 9, 9, 99)
-    pool = TlsWorkerPool(settings, 1)
+    keys, election = map(os.fsencode, sys.argv[1:])
+    settings = TlsWorkerSettings("test", "info", b"", keys, None, "", 9, 9, 99, election)
+    pool = TlsWorkerPool(settings, 1, None)
     pool.start_workers(None, None)
     while not pool.ready_count:
         await asyncio.sleep(0.01)
@@ -231,7 +232,14 @@ asyncio.run(main())
 
 
 async def test_paused_worker_ends_with_its_killed_server(deployment):
-    command = [sys.executable, "-c", PARENT_SCRIPT, deployment.options[0].key_directory]
+    options = deployment.options[0]
+    command = [
+        sys.executable,
+        "-c",
+        PARENT_SCRIPT,
+        options.key_directory,
+        options.election_directory,
+    ]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as parent:
         process_id = int(parent.stdout.readline())
         os.kill(process_id, signal.SIGSTOP)

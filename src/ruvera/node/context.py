@@ -1,5 +1,6 @@
 """The dependencies that every service of a tally server shares."""
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -38,9 +39,9 @@ class NodeContext:
     connectivity: ConnectivityMonitor
     reserve: ReserveProver
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
-    verified_joins: dict[Join, Point] = field(default_factory=dict)
+    verified_joins: OrderedDict[Join, Point] = field(default_factory=OrderedDict)
     # The join ID of the latest headers whose signature this server verified, with the key.
-    _join_ids: dict[tuple[JoinHeader, bytes], bytes] = field(default_factory=dict)
+    _join_ids: OrderedDict[tuple[JoinHeader, bytes], bytes] = field(default_factory=OrderedDict)
 
     @property
     def state(self) -> ElectionState:
@@ -72,12 +73,16 @@ class NodeContext:
 
         A server that is the join's gateway, lobby, coordinator or attester does so only once.
         """
-        join_ids, cache_key = self._join_ids, (header, voter_key)
-        if (join_id := join_ids.get(cache_key)) is None:
-            join_id = join_ids[cache_key] = verify_header(self.manifest, header, voter_key)
-            if len(join_ids) > MAX_VERIFIED_HEADER_COUNT:
-                del join_ids[next(iter(join_ids))]
+        if (join_id := self._join_ids.get((header, voter_key))) is None:
+            join_id = verify_header(self.manifest, header, voter_key)
+            self.add_verified_header(header, voter_key, join_id)
         return join_id
+
+    def add_verified_header(self, header: JoinHeader, voter_key: bytes, join_id: bytes) -> None:
+        """Record that a process of this server has verified the signature of `header`."""
+        self._join_ids[header, voter_key] = join_id
+        if len(self._join_ids) > MAX_VERIFIED_HEADER_COUNT:
+            self._join_ids.popitem(last=False)
 
     def select_verified_joins(self, joins: Iterable[Join]) -> dict[Join, Point]:
         """Return the part of `verified_joins` that a job for `joins` needs."""

@@ -23,7 +23,7 @@ def verify_join(context: NodeContext, join: Join, on_verified: Callable[[bool], 
     def handle_result(result: Point | VerificationError) -> None:
         if isinstance(result, Point):
             if len(context.verified_joins) >= MAX_VERIFIED_JOIN_COUNT:
-                del context.verified_joins[next(iter(context.verified_joins))]
+                context.verified_joins.popitem(last=False)
             context.verified_joins[join] = result
         on_verified(isinstance(result, Point))
 

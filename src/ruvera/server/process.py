@@ -179,8 +179,11 @@ async def start_components(
         node.gateway.max_frame_bytes,
         node.gateway.max_join_bytes,
         int(PUBLIC_DESCRIPTOR_SHARE * descriptor_limit),
+        bytes(options.election_directory),
     )
-    tls_workers = TlsWorkerPool(tls_settings, compute_tls_worker_count(worker_count))
+    tls_workers = TlsWorkerPool(
+        tls_settings, compute_tls_worker_count(worker_count), node.context.add_verified_header
+    )
     metrics = ServerCollector(
         node, status_builder, transport, storage, admission, (runtime.worker_pool, tls_workers)
     ).create_registry()

@@ -1,7 +1,8 @@
 """Entry point of a TLS worker. Its stdin carries messages, and its stdout descriptors.
 
 It runs the same TLS and WebSocket code as the server, with sessions that forward each event. It
-reads the TLS keys and no other, and makes no decision about a cast.
+reads the TLS keys and no other, and makes no decision about a cast. It verifies the first Hello of
+a connection under the roll's key. That spares the server that check if its ledger has the same key.
 """
 
 import asyncio
@@ -10,13 +11,19 @@ import os
 import socket
 import sys
 import time
+from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
 
 import uvloop
 
-from ruvera.errors import InputError
+from ruvera.election.roll import Roll
+from ruvera.errors import InputError, VerificationError
+from ruvera.protocol.digests import compute_join_id
+from ruvera.protocol.frames import Hello, JoinHeader, decode_device_frame
+from ruvera.protocol.join import verify_join_signature
 from ruvera.server.device_socket import DeviceConnection, DeviceEndpoint
 from ruvera.server.fatal import call_or_abort
 from ruvera.server.garbage_collection import reduce_collection_pauses
@@ -35,6 +42,7 @@ from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_publi
 from ruvera.server.tls_worker_messages import (
     Connected,
     Disconnected,
+    HeaderVerified,
     Output,
     Received,
     TlsWorkerSettings,
@@ -60,13 +68,19 @@ class RemoteSession:
     def __init__(
         self, link: "ServerLink", connection_id: int, connection: DeviceConnection
     ) -> None:
-        self.is_seated = False
+        self.is_seated = self._has_hello = False
         self._link, self._connection_id, self._connection = link, connection_id, connection
 
     def handle_frame(self, data: bytes) -> None:
         """Forward one message of the device, unless the session has ended."""
-        if self._connection_id in self._link.sessions:
-            self._link.send_message(Received(self._connection_id, data))
+        if self._connection_id not in self._link.sessions:
+            return
+        with suppress(VerificationError):  # The server's session repeats the check, and refuses.
+            # Only the server limits a device's frames, so each connection gets one verification.
+            if not self._has_hello and isinstance(frame := decode_device_frame(data), Hello):
+                self._has_hello = True
+                self._link.send_message(self._link.verify_header(frame.join.header))
+        self._link.send_message(Received(self._connection_id, data))
 
     def handle_disconnect(self) -> None:
         """End the session. Later calls do nothing."""
@@ -90,7 +104,13 @@ class ServerLink:
     writes never block, so there is no deadlock.
     """
 
-    def __init__(self, connection: socket.socket, certificate: BrowserCertificate | None) -> None:
+    def __init__(
+        self,
+        connection: socket.socket,
+        certificate: BrowserCertificate | None,
+        verify_header: Callable[[JoinHeader], HeaderVerified],
+    ) -> None:
+        self.verify_header = verify_header
         self.sessions: dict[int, RemoteSession] = {}
         self._connection, self._certificate = connection, certificate
         self._loop = asyncio.get_running_loop()
@@ -157,19 +177,30 @@ def admit_connection(max_descriptor: int, tcp_socket: socket.socket) -> AcceptDe
     return AcceptDecision.START if tcp_socket.fileno() < max_descriptor else AcceptDecision.REFUSE
 
 
+def verify_roll_signature(manifest_digest: bytes, roll: Roll, header: JoinHeader) -> HeaderVerified:
+    """Verify that the voter's key in `roll` signed `header`, or raise VerificationError."""
+    voter_key = roll.get_public_key(header.voter_index)
+    join_id = compute_join_id(manifest_digest, header)
+    verify_join_signature(header, join_id, voter_key)
+    return HeaderVerified(header, voter_key, join_id)
+
+
 async def serve_connections(connection: socket.socket, settings: TlsWorkerSettings) -> None:
     """Serve the server's connections, and report the resource use, until the process exits."""
     asyncio.get_running_loop().set_exception_handler(log_loop_exception)
     certificate = None
-    if settings.browser_files is not None:
-        files = CertificateFiles(*(Path(os.fsdecode(path)) for path in settings.browser_files))
-        try:
+    try:
+        roll = Roll.open(Path(os.fsdecode(settings.election_directory)))
+        if settings.browser_files is not None:
+            files = CertificateFiles(*(Path(os.fsdecode(path)) for path in settings.browser_files))
             certificate = BrowserCertificate(files, settings.manifest_host)
-        except InputError as error:
-            logger.error("the server continues without this TLS worker: %s", error)
-            return
+    except (InputError, OSError) as error:
+        logger.error("the server continues without this TLS worker: %s", error)
+        return
     context = create_public_context(Path(os.fsdecode(settings.key_directory)), certificate)
-    link, channel = ServerLink(connection, certificate), socket.socket(fileno=sys.stdout.fileno())
+    verify_header = partial(verify_roll_signature, settings.manifest_digest, roll)
+    link = ServerLink(connection, certificate, verify_header)
+    channel = socket.socket(fileno=sys.stdout.fileno())
     endpoint = DeviceEndpoint(
         link.open_session,
         settings.max_frame_bytes,

@@ -8,6 +8,7 @@ import socket
 
 import msgspec
 
+from ruvera.protocol.frames import JoinHeader
 from ruvera.server.worker_frames import build_frame
 
 
@@ -23,6 +24,7 @@ class TlsWorkerSettings(msgspec.Struct, frozen=True):
     max_frame_bytes: int
     max_join_bytes: int
     max_descriptor: int
+    election_directory: bytes
 
 
 class _Message(msgspec.Struct, array_like=True, gc=False):
@@ -68,7 +70,15 @@ class ReloadCertificate(_Message, tag=5):
     """The server has loaded new files of the browser certificate."""
 
 
-WorkerMessage = Usage | Connected | Received | Disconnected
+class HeaderVerified(_Message, tag=6):
+    """`voter_key` has signed `header`, which is in the next Received."""
+
+    header: JoinHeader
+    voter_key: bytes
+    join_id: bytes
+
+
+WorkerMessage = Usage | Connected | Received | Disconnected | HeaderVerified
 ServerMessage = Output | ReloadCertificate
 
 decode_settings = msgspec.msgpack.Decoder(TlsWorkerSettings).decode

@@ -13,10 +13,12 @@ from contextlib import suppress
 from functools import partial
 
 from ruvera.node.gateway.session import Connection
+from ruvera.protocol.frames import JoinHeader
 from ruvera.server.device_socket import DeviceSession
 from ruvera.server.tls_worker_messages import (
     Connected,
     Disconnected,
+    HeaderVerified,
     Output,
     Received,
     ReloadCertificate,
@@ -30,6 +32,8 @@ from ruvera.server.tls_worker_messages import (
 from ruvera.server.worker_supervisor import Worker, WorkerSupervisor, start_module
 
 OpenSession = Callable[[Connection], DeviceSession]
+# Takes a header, the key that has signed it, and its join ID.
+AddVerifiedHeader = Callable[[JoinHeader, bytes, bytes], None]
 
 WORKER_MODULE = "ruvera.server.tls_worker_main"
 # A connection costs a worker about as much as its ballot costs the main process.
@@ -66,9 +70,13 @@ class _TlsWorker(Worker):
     is_report_due = True
 
     def __init__(
-        self, open_session: OpenSession, create_reader_protocol: Callable[[], asyncio.Protocol]
+        self,
+        open_session: OpenSession,
+        create_reader_protocol: Callable[[], asyncio.Protocol],
+        add_verified_header: AddVerifiedHeader,
     ) -> None:
         super().__init__()
+        self._add_verified_header = add_verified_header
         self._open_session = open_session
         self._create_reader_protocol = create_reader_protocol
         self._loop = asyncio.get_running_loop()
@@ -103,6 +111,8 @@ class _TlsWorker(Worker):
             if isinstance(message, Received):
                 if not (connection := self._connections[message.connection_id]).is_closed:
                     connection.session.handle_frame(message.data)
+            elif isinstance(message, HeaderVerified):
+                self._add_verified_header(message.header, message.voter_key, message.join_id)
             elif isinstance(message, Connected):
                 self.get_output(message.connection_id)
                 connection = _RemoteConnection(self, message.connection_id, self._open_session)
@@ -144,15 +154,20 @@ class _TlsWorker(Worker):
 class TlsWorkerPool(WorkerSupervisor[_TlsWorker]):
     """Has no process until `start_workers`."""
 
-    def __init__(self, settings: TlsWorkerSettings, worker_count: int) -> None:
+    def __init__(
+        self, settings: TlsWorkerSettings, worker_count: int, add_verified_header: AddVerifiedHeader
+    ) -> None:
         super().__init__()
+        self._add_verified_header = add_verified_header
         self._settings, self._worker_count = settings, worker_count
 
     def start_workers(
         self, open_session: OpenSession, create_reader_protocol: Callable[[], asyncio.Protocol]
     ) -> None:
         """Keep the workers running. An HTTP connection's plaintext gets a reader protocol."""
-        create_worker = partial(_TlsWorker, open_session, create_reader_protocol)
+        create_worker = partial(
+            _TlsWorker, open_session, create_reader_protocol, self._add_verified_header
+        )
         self._supervise_workers(create_worker, encode_frame(self._settings), self._worker_count)
 
     def delegate_connection(self, tcp_socket: socket.socket) -> bool:
