@@ -1,6 +1,7 @@
 """The worker pool with real processes: each job has one result, whatever happens to a worker."""
 
 import asyncio
+import operator
 import os
 import resource
 import signal
@@ -59,7 +60,7 @@ def submit_job(pool, job):
 async def test_results_and_verification_errors_arrive_after_the_call(worker_count):
     async with start_pool(worker_count) as pool:
         jobs = (
-            os.getpid,
+            partial(eval, "__import__('os').getpid()" + " " * worker_pool.FULL_BATCH_BYTES, {}),
             os.getpid,
             partial(Point.decode, b""),
             partial(encode_manifest, MANIFEST),
@@ -74,6 +75,22 @@ async def test_results_and_verification_errors_arrive_after_the_call(worker_coun
     assert not any(map(is_running, set(process_ids) - {os.getpid()}))
 
 
+@run_in_event_loop
+async def test_the_small_jobs_of_one_iteration_share_a_frame(monkeypatch):
+    frames, send_frame = [], worker_supervisor.Worker.send_frame
+
+    def record_frame(worker, frame):
+        frames.append(frame)
+        send_frame(worker, frame)
+
+    async with start_pool(2) as pool:
+        monkeypatch.setattr(worker_supervisor.Worker, "send_frame", record_frame)
+        shared = [bytes(1000)]
+        futures = [submit_job(pool, partial(operator.mul, shared, index)) for index in range(20)]
+        assert await asyncio.gather(*futures) == [shared * index for index in range(20)]
+    assert len(frames) == 1
+
+
 def test_a_frame_names_the_manifest_by_its_digest():
     assert len(encode_frame(MANIFEST)) < 128
 
@@ -85,7 +102,11 @@ async def test_the_jobs_of_a_failed_worker_run_again_and_it_is_replaced(should_k
     async with start_pool(2) as pool:
         process_id = await submit_job(pool, os.getpid)
         os.kill(process_id, signal.SIGSTOP)
-        futures = [submit_job(pool, partial(pow, index, 2)) for index in range(20)]
+        futures = []
+        for index in range(20):
+            futures.append(submit_job(pool, partial(pow, index, 2)))
+            if index % 3 == 0:
+                await asyncio.sleep(0)  # The next job starts a batch.
         if should_kill:
             os.kill(process_id, signal.SIGKILL)
         assert await asyncio.gather(*futures) == [index**2 for index in range(20)]
@@ -131,7 +152,11 @@ async def test_a_full_queue_reports_its_delay_and_leaves_jobs_to_the_event_loop(
     async with start_pool(1) as pool:
         process_id = await submit_job(pool, os.getpid)
         os.kill(process_id, signal.SIGSTOP)
-        futures = [submit_job(pool, os.getpid) for _ in range(worker_pool.MAX_QUEUED_JOB_COUNT)]
+        futures = [submit_job(pool, os.getpid)]
+        await asyncio.sleep(0)  # The others wait in a second batch.
+        futures += [
+            submit_job(pool, os.getpid) for _ in range(worker_pool.MAX_QUEUED_JOB_COUNT - 1)
+        ]
         assert await submit_job(pool, os.getpid) == os.getpid()
         await asyncio.sleep(0.11)
         assert pool.get_queue_delay_s() >= 0.1
