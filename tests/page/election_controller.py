@@ -39,6 +39,15 @@ class ElectionController:
         async with ApiClient(self.cluster.manifest) as api:
             return [subtotal.voter_indexes async for subtotal in api.iterate_subtotals()]
 
+    async def cast_until_counted(self, voter_indexes: list[int], counted_index: int) -> None:
+        """Cast for `voter_indexes`, and leave once a subtotal has the voter `counted_index`."""
+        credentials = list(map(self.cluster.get_credential, voter_indexes))
+        casts = asyncio.create_task(cast_ballots(self.cluster.manifest, credentials, 0))
+        while not any(counted_index in item for item in await self.list_subtotals()):
+            await asyncio.sleep(0.2)
+        casts.cancel()
+        await asyncio.wait([casts])
+
     async def serve_commands(self, site_url: str = "") -> None:
         """Print the election's description, and run commands until stdin ends."""
         cluster = self.cluster

@@ -1,6 +1,7 @@
 """Helpers for tests that open loopback sockets."""
 
 import asyncio
+import re
 import ssl
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AsyncExitStack, ExitStack, contextmanager
@@ -109,14 +110,16 @@ class Deployment:
             await self.wait_for_status("/v1/election-key", index)
             await self.wait_for_status("/readyz", index)
 
-    async def cast_ballots(self, choices: Sequence[int]) -> list[Receipt]:
+    async def cast_ballots(
+        self, choices: Sequence[int], region: int | None = None
+    ) -> list[Receipt]:
         """Cast for the first members. Return the receipts of all but the last RESERVE_SIZE."""
         votes = list(zip(self.election.credentials, choices, strict=False))
         await asyncio.gather(
             *(deposit_ballot(self.manifest, *vote) for vote in votes[-RESERVE_SIZE:])
         )
         casts = (
-            VoterClient(self.manifest, None, item, MemoryStateStore()).cast(choice)
+            VoterClient(self.manifest, None, item, MemoryStateStore(), region=region).cast(choice)
             for item, choice in votes[:-RESERVE_SIZE]
         )
         receipts = [result.receipt for result in await asyncio.gather(*casts)]
@@ -156,14 +159,22 @@ class Deployment:
             return Response(response.status, dict(response.headers), await response.read())
 
     async def wait_for_result(self, index: int) -> Response:
-        """A step of the clocks can record a pause, after which the close awaits an extension."""
-        timeout_s = TIMEOUT_S + EXTENSION_WINDOW_S
-        return await self.wait_for_status("/v1/result", index, timeout_s=timeout_s)
+        """Wait for TIMEOUT_S, plus the wait for an extension that the server's status announces.
 
-    async def wait_for_status(
-        self, path: str, index: int = 0, status: int = 200, timeout_s: float = TIMEOUT_S
-    ) -> Response:
-        async with asyncio.timeout(timeout_s):
+        A step of the clocks can record a pause, after which the close awaits an extension.
+        """
+        async with asyncio.timeout(TIMEOUT_S) as timeout:
+            deadline_s = timeout.when()
+            while (response := await self.send_request("/v1/result", index)).status != 200:
+                status = await self.send_request("/v1/status", index)
+                if match := re.search(rb"the close waits another (\d+) s", status.body):
+                    delay_s = min(int(match[1]), EXTENSION_WINDOW_S)
+                    timeout.reschedule(max(timeout.when(), deadline_s + delay_s))
+                await asyncio.sleep(0.05)
+        return response
+
+    async def wait_for_status(self, path: str, index: int = 0, status: int = 200) -> Response:
+        async with asyncio.timeout(TIMEOUT_S):
             while True:
                 try:
                     if (response := await self.send_request(path, index)).status == status:

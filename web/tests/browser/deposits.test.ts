@@ -13,7 +13,7 @@ import {
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
-import { RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
+import { CLUSTER_SIZE, RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
 const PYTHON_VOTER_COUNT = 8;
@@ -150,6 +150,26 @@ test("a member with a fallback deposit who stays is counted in a peer cluster", 
   await election.castPythonBallots(MIN_ROSTER_SIZE - 1);
   await waitForHeading(page, "Your ballot is saved");
   expect(await election.countBallots(voter.index)).toBe(1);
+});
+
+test("a member with a fallback deposit is in the first cluster of 19 later members", async () => {
+  // Those whom the lobby leaves over would join the clusters of other tests.
+  const ownElection = await startElection({ mode: "deposits" });
+  onTestFinished(ownElection.stop);
+  const allocateIndexes = (length: number) =>
+    Array.from({ length }, () => ownElection.allocateVoter().index);
+  await ownElection.callController("deposit_ballots", allocateIndexes(RESERVE_SIZE), 0);
+  await ownElection.callController("hide_slowness");
+  const page = await openDevice(browser);
+  const voter = ownElection.allocateVoter();
+  await depositChoice(page, voter.link);
+  expect(await readStoredStates(page)).toMatchObject([{ is_exclusive: false, deposit_count: 1 }]);
+  const laterIndexes = allocateIndexes(CLUSTER_SIZE - 1);
+  await ownElection.callController("cast_until_counted", laterIndexes, voter.index);
+  await waitForHeading(page, "Your ballot is saved");
+  const [firstSubtotal] = await ownElection.callController<number[][]>("list_subtotals");
+  expect(firstSubtotal).toContain(voter.index);
+  expect(await ownElection.countBallots(voter.index)).toBe(1);
 });
 
 test.for([
