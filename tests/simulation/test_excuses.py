@@ -101,13 +101,8 @@ def test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum(ele
         assert classify_voters(election)[device.row.voter_index] == expected_outcome
 
 
-@pytest.mark.parametrize(
-    ("do_servers_keep_shares", "fetching_trustee_count", "expected_outcome"),
-    [(False, 0, "dropped"), (True, 0, UNEXPLAINED), (False, 1, UNEXPLAINED)],
-)
-def test_deposit_that_a_recovery_keeps_may_be_lost_only_with_its_shares(
-    election, monkeypatch, do_servers_keep_shares, fetching_trustee_count, expected_outcome
-):
+def lose_kept_deposits(election, monkeypatch, do_servers_keep_shares, fetching_trustee_count):
+    """Let the trustees delete ten deposits that a recovery kept, wherever their shares are."""
     stop_trustees(election.trustees[fetching_trustee_count:])
     election.schedule_close(600)
     add_depositors(election, 10)
@@ -119,6 +114,16 @@ def test_deposit_that_a_recovery_keeps_may_be_lost_only_with_its_shares(
     monkeypatch.setattr(Decisions, "_check_deposit", lambda *_: Check.UNUSABLE)
     start_trustees(election.trustees)
     election.wait_until(lambda: not election.get_state().deposits.waiting_count, 30, "deletions")
+
+
+@pytest.mark.parametrize(
+    ("do_servers_keep_shares", "fetching_trustee_count", "expected_outcome"),
+    [(False, 0, "dropped"), (True, 0, UNEXPLAINED), (False, 1, UNEXPLAINED)],
+)
+def test_deposit_that_a_recovery_keeps_may_be_lost_only_with_its_shares(
+    election, monkeypatch, do_servers_keep_shares, fetching_trustee_count, expected_outcome
+):
+    lose_kept_deposits(election, monkeypatch, do_servers_keep_shares, fetching_trustee_count)
     assert count_outcomes(election) == {expected_outcome: 10}
 
 
@@ -228,6 +233,45 @@ def test_unreleased_set_may_take_the_reserve_only_until_the_trustees_have_checke
     start_trustees(present_trustees)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     assert count_outcomes(election) == {"counted": 12, expected_outcome: 3}
+
+
+@pytest.mark.parametrize(
+    ("later_count", "expected_outcome"), [(9, "reserve_in_dropped_set"), (10, UNEXPLAINED)]
+)
+def test_reserve_of_an_unrestorable_set_ends_when_the_trustees_refute_it(
+    election, later_count, expected_outcome
+):
+    stop_trustees(election.trustees)
+    add_depositors(election, 12)
+    snapshots = create_snapshots(election)
+    [device] = add_depositors(election, 1)
+    start_trustees(election.trustees)
+    election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
+    stop_trustees(election.trustees)
+    recover_ledger(election, snapshots)
+    election.wait_for_devices(election.add_leaving_devices(1, voter_index=device.row.voter_index))
+    for _ in range(12):
+        add_depositors(election, 1)
+    start_trustees(election.trustees)
+    election.wait_until(
+        lambda: not election.get_state().deposits.pending.exclusive_count, 30, "refutation"
+    )
+    stop_trustees(election.trustees)
+    add_depositors(election, later_count)
+    assert count_outcomes(election) == {expected_outcome: 25 + later_count}
+
+
+@pytest.mark.parametrize(
+    ("do_servers_keep_shares", "expected_outcomes"),
+    [(False, {"dropped": 10, "reserve_dropped": 1}), (True, {UNEXPLAINED: 11})],
+)
+def test_reserve_that_a_recovery_keeps_may_end_only_with_its_shares(
+    election, monkeypatch, do_servers_keep_shares, expected_outcomes
+):
+    lose_kept_deposits(election, monkeypatch, do_servers_keep_shares, 0)
+    stop_trustees(election.trustees)
+    add_depositors(election, 1)
+    assert count_outcomes(election) == expected_outcomes
 
 
 @pytest.mark.parametrize(

@@ -140,14 +140,9 @@ class DepositMonitor:
             if count < PROMISED_MIN_SET_SIZE:
                 raise ViolationError("P2", f"a set has only {count} ballots that no peer sum has")
 
-    def list_dropped_deposits(self) -> set[DepositSummary]:
-        """Return the deposits that were recorded, but that no entry of the ledger records now."""
-        return self._recorded_deposits - {
-            item
-            for _, entry, verdict in self._election.ledger.entries
-            if verdict.is_accepted and isinstance(entry, DepositsRecorded)
-            for item in list_recorded_deposits(entry, verdict)
-        }
+    def list_exclusive_voters(self) -> set[int]:
+        """Return the voters of whom any branch has recorded an exclusive deposit."""
+        return {item.voter_index for item in self._recorded_deposits if item.is_exclusive}
 
     def count_confirmations(self, set_id: bytes) -> int:
         """Return how many trustees have confirmed the set, on any branch."""

@@ -4,7 +4,8 @@ Other checks pass a loss as a documented limit only if these facts show the limi
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from operator import attrgetter
 from typing import NamedTuple
 
 from ruvera.consensus.store import LedgerStore
@@ -119,28 +120,45 @@ class RecoveryMonitor:
 
         A new set takes those that `t` trustees checked as exclusive after the recovery.
         """
-        recorded_deposits, kept_deposits = set(), set()
-        trustees_by_number: defaultdict[int, set[int]] = defaultdict(set)
-        for _, entry, verdict in self._election.ledger.entries:
-            if verdict.is_accepted and isinstance(entry, DepositsRecorded):
-                recorded_deposits.update(list_recorded_deposits(entry, verdict))
-            elif verdict.is_accepted and isinstance(entry, Recovered):
-                kept_deposits = set(recorded_deposits)
-                trustees_by_number.clear()
-            elif verdict.is_accepted and isinstance(entry, DepositsChecked):
-                for number in entry.exclusive:
-                    trustees_by_number[number].add(entry.trustee)
         threshold = self._election.manifest.trustee_threshold
-        return sum(
-            item.summary not in kept_deposits or len(trustees_by_number[item.number]) < threshold
-            for item in open_set.members
-            if item.is_exclusive
-        )
+        check_times_s = self._list_check_times_s(open_set, attrgetter("exclusive"))
+        return sum(len(times_s) < threshold for times_s in check_times_s)
+
+    def list_refutation_times_s(self, open_set: OpenSet) -> list[float]:
+        """Return when over `s - t` trustees had checked each kept exclusive deposit as fallback."""
+        manifest = self._election.manifest
+        index = manifest.trustee_count - manifest.trustee_threshold
+        check_times_s = self._list_check_times_s(open_set, attrgetter("fallback"))
+        return [times_s[index] for times_s in check_times_s if len(times_s) > index]
 
     def are_deposits_lost(self, voter: int) -> bool:
         """Return whether the ledger records no deposit of `voter` whose shares survived."""
         deposits = (item for item in self._list_recorded_deposits() if item.voter_index == voter)
         return all(self._deletions.get(item.digest) for item in deposits)
+
+    def _list_check_times_s(
+        self, open_set: OpenSet, get_numbers: Callable[[DepositsChecked], Iterable[int]]
+    ) -> list[list[float]]:
+        """Return each trustee's first check of each exclusive member since the last recovery.
+
+        Only the deposits that the recovery kept have any, since it may reassign other numbers.
+        """
+        recorded_deposits, kept_deposits = set(), set()
+        times_by_number: defaultdict[int, dict[int, float]] = defaultdict(dict)
+        for time_s, entry, verdict in self._election.ledger.entries:
+            if verdict.is_accepted and isinstance(entry, DepositsRecorded):
+                recorded_deposits.update(list_recorded_deposits(entry, verdict))
+            elif verdict.is_accepted and isinstance(entry, Recovered):
+                kept_deposits = set(recorded_deposits)
+                times_by_number.clear()
+            elif verdict.is_accepted and isinstance(entry, DepositsChecked):
+                for number in get_numbers(entry):
+                    times_by_number[number].setdefault(entry.trustee, time_s)
+        return [
+            list(times_by_number[item.number].values()) if item.summary in kept_deposits else []
+            for item in open_set.members
+            if item.is_exclusive
+        ]
 
     def _list_recorded_deposits(self) -> list[DepositSummary]:
         return [

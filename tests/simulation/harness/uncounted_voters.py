@@ -2,6 +2,7 @@
 
 from ruvera.election.amendments import VotingResumed
 from ruvera.election.deposit_entries import DepositVoided, SetOpened, SetRestored
+from ruvera.ledger.deposits import OpenSet
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.harness.election import SimulatedDevice, SimulatedElection
 
@@ -96,21 +97,22 @@ def _list_reserve_losses(election: SimulatedElection) -> list[tuple[float, str]]
         losses.append((void_times_s[-1], "reserve_voided"))
     if _is_reserve_dropped(election):
         losses.append((election.ledger.recoveries[-1].end_s, "reserve_dropped"))
-    if _is_reserve_in_dropped_set(election):
-        # Until the restoration, the ledger takes the set's deposits for its reserve.
+    open_set = next(reversed(election.deposits.sets.values()), None)
+    if open_set and _is_reserve_in_dropped_set(election, open_set):
+        # The ledger takes the set's deposits for its reserve until they are restored or refuted.
         times_s = [time_s for time_s, entry in entries if isinstance(entry, SetRestored)]
         times_s += [recovery.end_s for recovery in election.ledger.recoveries]
+        times_s += election.losses.list_refutation_times_s(open_set)
         losses.append((max(times_s, default=0), "reserve_in_dropped_set"))
     return losses
 
 
-def _is_reserve_in_dropped_set(election: SimulatedElection) -> bool:
-    """Return whether a last set lacked only the deposits of a set that a waiver has dropped.
+def _is_reserve_in_dropped_set(election: SimulatedElection, open_set: OpenSet) -> bool:
+    """Return whether a last set lacked only the deposits of `open_set`, which a waiver dropped.
 
-    A trustee must remember that set, and it must be the last one that opened.
+    A trustee must remember that set.
     """
-    open_set = next(reversed(election.deposits.sets.values()), None)
-    if open_set is None or not election.losses.is_dropped_by_waiver(open_set.set_id):
+    if not election.losses.is_dropped_by_waiver(open_set.set_id):
         return False
     pending_count = election.get_state().deposits.pending.exclusive_count
     spent_count = election.losses.count_spent_deposits(open_set)
@@ -119,14 +121,11 @@ def _is_reserve_in_dropped_set(election: SimulatedElection) -> bool:
 
 
 def _is_reserve_dropped(election: SimulatedElection) -> bool:
-    """Return whether a last set lacked only the exclusive deposits that a recovery has dropped."""
+    """Return whether a last set lacked only the exclusive deposits that were lost in a recovery."""
     state = election.get_state()
-    voters = {
-        item.voter_index for item in election.deposits.list_dropped_deposits() if item.is_exclusive
-    }
     dropped_count = sum(
         _may_be_dropped(election, devices)
-        for voter in voters
+        for voter in election.deposits.list_exclusive_voters()
         if state.get_receipt_index(voter) is None
         and (devices := [item for item in election.devices if item.row.voter_index == voter])
     )
