@@ -1,7 +1,6 @@
 # K530, K531: two seeds with an uncounted voter
 
-**Both are open.** Each fails with the same trace checksum before and after 10c50f9b, the last change of the product. No product code or monitor was changed.
-`tests/simulation/test_open_seeds.py` replays both as strict expected failures. There is no directed test.
+**Both are fixed**, and have directed tests. The seeds fail on 614ceea9; later fixes changed their timing.
 
 ## K530: seed 44001823 of `trustees`
 
@@ -19,10 +18,12 @@ The product meets a documented limit, and the monitor does not recognize it. Vot
 
 The [limit](../../docs/standing-cluster.md#limits): a deposit is lost with the disks of all servers that have it, unless `t` trustees have fetched it, or its device sends it again.
 
-`_may_be_dropped` excuses that loss only if the device left within the promised stay of the resumption, here by 51.5 s. Unlike `_has_stayed`, it ignores `fault_intervals_s`, although the ledger was down until after the member had left.
-A correction would start that stay after the outage, and needs an independent check.
+`_may_be_dropped` excused that loss only if the device left within the promised stay of the resumption, here by 51.5 s, although the ledger was down until after the member had left.
 
-**Inferred:** no trustee had fetched the shares in those 0.2 s, and the three checks reported the deposit as unusable after a timeout. Their contents were not read.
+**The fix.** The stay now starts with the first period of that length in which the time monitor sampled a live quorum. The excuse also needs proof of the loss, which the seed has:
+no honest server's disk had the shares, and under `t` trustees had them. With both rules the seed passes on 614ceea9, with one voter as `dropped`.
+
+Using `fault_intervals_s` was rejected. It spans the whole run whenever a server is malicious, and includes faults that leave a quorum live.
 
 ## K531: seed 44001181 of `attacks`
 

@@ -5,6 +5,8 @@ An independent check of `git diff a3841be3 4eb59fa3 -- tests web/tests`, by a mo
 It read the changed lines of every modified file, without imports, comments and long insertions, and with lines cut at 210 characters. It did not read the new test files.
 Deleted files were judged by their tests' names and the authors' lists. No browser test and no scenario of the independent check was run.
 
+The verdicts are those of their time. [The last section](#the-accepted-weakenings-are-restored) replaces most of the later "weaker, and accepted" ones.
+
 ## Strictness that was lost without need, and is restored
 
 No list named these.
@@ -227,3 +229,58 @@ Another model, which wrote none of them, read the following changes and ran thei
 | `check_sums` skips a dropped set that no trustee released (d80b6220, K521) | **Weaker, and accepted**: the failure was the monitor's. In seed 44000086 that set had one of three confirmations, and no trustee computed a partial sum, so `k - 1` malicious ones cannot obtain its sum. The seed's final state fails again if the set is marked as released or as restored. Each set is still checked when it opens, and the planted bugs are still found. A dropped set with `t` confirmations is skipped too until a trustee submits a release, which is wider than needed. |
 | Two cases of a late heartbeat (309846c7, K466) | Stricter. Both fail without the fix, and the older cases are unchanged. The page has the equivalent change, but no test of it. |
 | Expected failures for K467 (309846c7), K530 and K531 (bbe140f7) | New and strict, and no monitor changed. The two seeds accept only the report of one named voter. The review did not trace their causes. |
+
+## The accepted weakenings are restored
+
+A model that wrote none of those changes narrowed each excuse to its documented limit. The new `recovery_monitor.py` records the facts at each recovery and deletion.
+`test_excuses.py` has the limit and the case next to it for each row of the first table. No narrowed excuse found a bug of the product. Nobody has checked this section's changes independently.
+
+| Excuse | It needed | It needs now | Reported by a test |
+| --- | --- | --- | --- |
+| `dropped` | An answer before a recovery's end, and an early departure | Also that the entry was dropped, or that no honest server or trustee had the shares | Trustees that delete a deposit which a server or one trustee has |
+| Its departure ([K530](../bugs/k530-last-seeds.md)) | One stay after the resumption | One stay with a live quorum. **This is wider**, by the outage alone. | A member who left 1 s later |
+| Any loss in a recovery that waits | Nothing | The recovery keeps each entry that over `s - t` trustees had | Servers that do not wait |
+| A receipt of a lost set | Any waiver on any disk, and any recovery | That recovery's waiver, an earlier receipt, and an obstacle to the restoration | Trustees that restore nothing; the waiver of a later recovery |
+| An unrestored set | One exposed member, among other obstacles | Under ten unexposed exclusive members. **A postal mark is a new obstacle** (K532). | Two exposed members of twelve |
+| `reserve_in_dropped_set` | Any waiver, and a dropped last set | That recovery's waiver, a confirmation, and ten deposits only with those that `t` trustees have not checked as exclusive since | An unreleased set that takes a checked reserve |
+| Its later members | Those after the recovery or the restoration | **Also after the trustees' refutation** of a set that cannot return, which the limits now state | Ten members after the refutation |
+| `reserve_dropped` | Dropped entries | **Also kept entries** whose shares were lost | Trustees that delete a stored reserve |
+| `check_sums` for a dropped set (K521) | No submitted release; it skipped the set | Under `t` confirmations; it ignores only clusters that dealt after the recovery | `t` confirmations; an earlier cluster |
+| A halt after a recovery | A dropped entry on the disk | That the disk has it as committed | A disk with that entry uncommitted gets no excuse |
+| `too_few_voters` | Under ten members with a promise | Also under ten ballots of any honest members | Ten deposits, five with a promise |
+| `reserve_voided` | Three voids at any time | Three since the last set | A set between the voids |
+
+| Test | Now |
+| --- | --- |
+| Two results with 60 s more | 60 s again, plus only the wait for an extension that the server's status announces. |
+| The stale follower's 12 receipts from a peer cluster | A second case has that workload. It keeps the follower from being a gateway or the root lobby. As the root lobby it made all 12 devices deposit exclusively, and as a gateway its one device, which is K26. Without that routing, one of three runs hung. |
+| The browser's 19 clustermates | A second test has them, and requires the member in the first cluster. The others leave afterwards, since the lobby may seat only 12. |
+| 4.9 s instead of 4.6 | The original test is back beside its successors. Its slowest member takes 4.59 s, so any change of timing can fail it; other draws gave 4.68 s. |
+
+Unchanged, since each follows a promise that changed: the time monitor's backlog and `GraceEnded` rules, and the first table of "Weaker, and accepted".
+
+### Excuses with honest servers
+
+The design's open risks allow two losses: under ten members after the reserve was spent, and three voids in the last reserve. A third, lost trustees, has no excuse in any seed.
+The counts are from the two campaigns of 3,000 seeds before these changes.
+
+| Excuse | The design | Seeds | Voters |
+| --- | --- | --- | --- |
+| `reserve_spent` | Its open risk | 0 | 0 |
+| `reserve_voided` | Its open risk | 0 | 0 |
+| `too_few_voters` | No risk, but the promise that no subtotal has under ten ballots | 9 | 64 |
+| `dropped` | **Not among the risks.** Its rule for recoveries says that a dropped deposit is lost. | 174 | 3,001 |
+| `reserve_dropped` | **Not among the risks**; a documented limit (K302) | 0 | 0 |
+| `reserve_in_dropped_set` | **Not among the risks**; a documented limit (K310) | 4 | 35 |
+
+The last three need a recovery, and occurred only in the scenario `trustees`. So the seeds stay within the open risks only short of a recovery.
+`stale_reserve_proof` needs a malicious server. A member without a proof who leaves during a server fault, or arrives within 25 s of it and leaves, has no promise, and is in no row.
+
+### The fixtures' generator
+
+The same model read `tests/compatibility`, unpacked the five archives of 0.6.0, and continued both open elections two hours after their creation. It found no wrong expectation.
+
+- The expected counts come from the devices' choices, not from a result. The archives hold no local path, and the servers' certificates do not expire.
+- They are from 240b785c, not from the release commit. Since K533 a trustee stores whole deposits, and no fixture has such a row.
+- The records have 30 entry types, and lack ten: `cluster_aborted`, `cluster_reassigned`, `dealer_accused`, `deposit_voided`, `deposits_abandoned`, `officer_waived`, `recovered`, `rollback_reported`, `set_restored` and `voting_resumed`.
+- The resumed election compares the commitments of only its 20 saved ballots, and never closes. The resumed meeting compares all commitments and the counts.

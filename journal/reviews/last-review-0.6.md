@@ -71,7 +71,7 @@ Another model, which wrote none of the code, read the fixes above and K520's. It
 | K467 (5d75a951) | It holds for `f` up to 7, and the default is at most 4. Each share can be exceeded by one payload of 272 KB, so `f` of 8 or more can still fill the queue's 32 MiB. That was shown on the queue alone. |
 | K520 (10c50f9b) | It holds. The limit only rises, and a recorded fallback passes the same checks. Each gateway has an equal share of the 35 a second, so one with more than its share of the stalled casts still holds some in memory. |
 
-For K466, both devices now keep the flag with the connection attempt, and adopt it when the gateway changes, as this review proposed. Its reproduction passes in `test_lying_gateway.py`. The page has the same change, but no test of this case.
+For K466, both devices now keep the flag with the connection attempt, and adopt it when the gateway changes, as this review proposed. Its reproduction passes in `test_lying_gateway.py`. The page has the same change, and a test in `client.test.ts`.
 
 The review ran six test files of these changes: 144 tests passed, with 2 expected failures. It ran no browser, no real server process and no random seeds.
 It also compared the figures for 200 machines and for members who leave with the runs' outputs. The waits and causes of [run L](../measurements/where-the-time-goes.md#the-release) omitted a second device host without saying so, and are corrected.

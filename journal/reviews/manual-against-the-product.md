@@ -43,7 +43,7 @@ Nothing lost data or gave a wrong count.
 5. `formats.md` listed roster rows that no server stores, and the lobby's page omitted the rosters of 24.
 6. A server that is killed within 4 s of the result has no checkpoint of it, so `export --data` leaves the result unconfirmed. The auditor's guide states that time.
 
-Left as they are: a restarted trustee says "Generating the election key" until it follows the ledger again, and `fleet merge` prints P2's whole sentence,
+Fixed later: a restarted trustee said "Generating the election key" until it followed the ledger again, and `fleet merge` printed P2's whole sentence,
 although a fleet run reads no server's files.
 
 ## The changelog

@@ -164,6 +164,16 @@ def test_receipt_of_a_dropped_set_may_be_lost_only_if_it_cannot_be_restored(
             finish_election(election, 200)
 
 
+@pytest.mark.parametrize("exposed_count", [2, 3])
+def test_exposure_excuses_an_unrestored_set_only_below_ten_unexposed_members(
+    election, monkeypatch, exposed_count
+):
+    drop_receipted_set(election)
+    [open_set] = election.deposits.sets.values()
+    monkeypatch.setattr(DepositState, "is_exposed", lambda _, voter: voter < exposed_count)
+    assert election.losses.has_restoration_obstacle(open_set) == (exposed_count == 3)
+
+
 def test_waiver_of_a_later_recovery_excuses_no_set_that_an_earlier_one_dropped(
     election, monkeypatch
 ):
