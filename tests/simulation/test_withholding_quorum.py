@@ -1,11 +1,14 @@
 """The ledger is live only with malicious servers, which withhold what a timely member needs."""
 
 from contextlib import contextmanager
+from unittest.mock import patch
 
 import pytest
 
+from ruvera.consensus.leader import CERTIFICATE_TIMEOUT_S, Leader
 from ruvera.consensus.read_barrier import BarrierReply
 from ruvera.election.deposit_entries import DepositsRecorded
+from ruvera.ledger.ticks import MIN_PAUSE_S
 from ruvera.node.deposits.messages import UploadAttested
 from ruvera.node.lifecycle.statements import StatementBatch
 from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
@@ -82,3 +85,29 @@ def test_member_who_casts_in_a_bare_quorum_at_the_close_is_counted(is_withheld):
             (device,) = election.add_devices(1, rtt_ms=70.0)
         assert device.has_receipt and election.get_state().ballot_count == RESERVE_SIZE + 1
         assert len(get_holders(election, device)) == (4 if is_withheld else 5)
+
+
+def test_grace_pauses_while_a_server_acknowledges_rounds_without_signing_them():
+    """When it becomes the leader, it also drops the deposits that the others have appended."""
+    add_signature, enqueue_payload = Leader._add_signature, Leader.enqueue_payload
+
+    def add_honest_signature(leader, pending, item, signature):
+        if item.server not in malicious_servers:
+            add_signature(leader, pending, item, signature)
+
+    def enqueue_if_honest(leader, sender, payload):
+        if leader._context.server_index not in malicious_servers:
+            enqueue_payload(leader, sender, payload)
+
+    with SimulatedElection(seed=0, server_count=8, grace_s=GRACE_S) as election:
+        with (
+            run_grace_in_bare_quorum(election, ()) as malicious_servers,
+            patch.object(Leader, "_add_signature", add_honest_signature),
+            patch.object(Leader, "enqueue_payload", enqueue_if_honest),
+        ):
+            (device,) = election.add_devices(1, rtt_ms=70.0)
+            election.world.run_for(4 * GRACE_S)
+            clocks = [node.lifecycle.clock for node in election.list_honest_nodes()]
+            remaining_s = min(clock.get_remaining_grace_s() for clock in clocks)
+        assert device.has_receipt and election.get_state().ballot_count == RESERVE_SIZE + 1
+        assert remaining_s >= GRACE_S - 2 * (CERTIFICATE_TIMEOUT_S + MIN_PAUSE_S)  # Two terms.

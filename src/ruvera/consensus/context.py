@@ -101,6 +101,8 @@ class ReplicaContext:
         # The same event on the runtime's clock, which includes this process's pauses.
         self.last_append_monotonic_s = -inf
         self._last_append_term: int | None = None
+        # The term of the last Append before those of `_last_append_term`.
+        self._previous_append_term = 0
         # Until this time on `clock`, `live_servers` may date from before a recovery.
         self.stale_reports_expire_at_s = -inf
         self.has_leader = False
@@ -226,12 +228,22 @@ class ReplicaContext:
         if self._last_append_term is not None:
             gap_s = monotonic_s - self.last_append_monotonic_s
             if self.term != self._last_append_term:
+                self._previous_append_term = self._last_append_term
                 # A new leader's round is old only if it waited while this process was paused.
                 gap_s -= now_s - self.last_append_s
             if gap_s > MAX_CONTACT_GAP_S:
                 self.stale_reports_expire_at_s = now_s + STALE_REPORT_DURATION_S
         self.has_leader, self._last_append_term = True, self.term
         self.last_append_s, self.last_append_monotonic_s = now_s, monotonic_s
+
+    @property
+    def has_recent_commit(self) -> bool:
+        """Whether the current leader or the previous one has committed anything here.
+
+        Servers that a quorum needs can elect and acknowledge each leader, and yet sign no round.
+        """
+        checkpoint = self.log.checkpoint
+        return (checkpoint.term if checkpoint else 0) >= self._previous_append_term
 
     def suspect_leader(self, reason: str) -> None:
         """Stop following the owner of the current term, and refuse it votes, for a while."""

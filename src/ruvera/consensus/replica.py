@@ -171,7 +171,7 @@ class Replica:
 
     @property
     def is_live(self) -> bool:
-        """Whether a leader recently reported this server and a quorum as live."""
+        """Whether entries commit, and a leader recently listed this server among a live quorum."""
         context = self._context
         return (
             context.is_ready
@@ -179,6 +179,7 @@ class Replica:
             and self.contact_age_s < LIVE_TIMEOUT_S
             and len(context.live_servers) >= context.manifest.quorum
             and context.server_index in context.live_servers
+            and context.has_recent_commit
         )
 
     @property
