@@ -11,6 +11,7 @@ from ruvera.consensus.witnesses import (
     REPORT_TIMEOUT_S,
     WitnessReport,
     WitnessRequest,
+    select_witnesses,
 )
 from tests.support.replicas import start_cluster
 
@@ -23,7 +24,7 @@ def cluster():
 
 
 def list_witnesses(cluster):
-    return cluster.get_replica(cluster.find_leader())._barrier.witnesses._select_witnesses()
+    return select_witnesses(cluster.get_context(cluster.find_leader()))
 
 
 def list_readers(cluster):

@@ -48,6 +48,7 @@ from ruvera.consensus.messages import (
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES, verify_submission
 from ruvera.consensus.quorum import count_required_servers, describe_slow_quorum
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest, ReadBarrier
+from ruvera.consensus.recent_commits import CommitReport, CommitRequest, RecentCommits
 from ruvera.consensus.relay import RELAY_GROUP_SIZE, Relay
 from ruvera.consensus.startup.blockers import describe_missing_quorum
 from ruvera.consensus.startup.lock_offers import OfferSender
@@ -111,6 +112,7 @@ class Replica:
         self.mirror_transfer = MirrorTransfer(context, self._lock_transfer)
         self._commit_recorder = CommitRecorder(context)
         self._barrier = ReadBarrier(context)
+        self._recent_commits = RecentCommits(context, self._barrier)
         endorser = Endorser(context)
         context.term_listeners += [
             self._step_down,
@@ -151,6 +153,8 @@ class Replica:
         self._subscribe(BarrierReply, self._barrier.handle_reply)
         self._subscribe(WitnessRequest, self._barrier.witnesses.handle_request)
         self._subscribe(WitnessReport, self._barrier.witnesses.handle_report)
+        self._subscribe(CommitRequest, self._recent_commits.handle_request)
+        self._subscribe(CommitReport, self._recent_commits.handle_report)
         self._subscribe(CommitProofRequest, partial(handle_proof_request, context))
         self._subscribe(CommitProof, self._fork_detector.handle_commit_proof)
 
@@ -278,6 +282,13 @@ class Replica:
         while the quorum needs a slow disk.
         """
         self._barrier.add_callback(callback)
+
+    def confirm_commits(self, max_age_s: float, callback: Callable[[bool], None]) -> None:
+        """Like `call_after_read_barrier`, for the commits that are older than `max_age_s`.
+
+        It may call `callback` at once, and fails about 1 s later than a barrier at most.
+        """
+        self._recent_commits.add_callback(max_age_s, callback)
 
     def confirm_branch(self, callback: Callable[[bool], None]) -> None:
         """Pass `callback`, within 3 s, whether the peers rule out a recovery."""
@@ -423,6 +434,7 @@ class Replica:
         self._context.disk_monitor.handle_tick()
         self._submissions.handle_tick()
         self._barrier.handle_tick()
+        self._recent_commits.handle_tick()
         self._commit_recorder.handle_tick()
         self._lock_transfer.handle_tick()
         if self._leader is None:

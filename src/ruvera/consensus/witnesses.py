@@ -14,6 +14,7 @@ from msgspec import Meta
 
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.endorsement import uses_endorsers
+from ruvera.election.manifest import Manifest
 from ruvera.serialization import Bytes32, Record
 
 # With fewer servers, the witnesses' barriers cost more than they save.
@@ -45,6 +46,21 @@ class _Request:
     ages_s: dict[int, float] = field(default_factory=dict)
 
 
+def uses_witnesses(manifest: Manifest) -> bool:
+    """Return whether the servers of `manifest` ask witnesses before they run a barrier."""
+    return manifest.server_count >= MIN_SERVER_COUNT and uses_endorsers(manifest)
+
+
+def select_witnesses(context: ReplicaContext) -> list[int]:
+    """Return f + 1 live servers. Prefer the leader's region, whose loss delays receipts anyway."""
+    avoided = {context.term_owner, *context.lagging_servers, *context.surge_endorsers}
+    region = context.get_region(context.term_owner)
+    servers = sorted(
+        context.live_servers, key=lambda i: (i in avoided, context.get_region(i) != region)
+    )
+    return servers[: context.manifest.fault_limit + 1]
+
+
 class Witnesses:
     """Both sides of the exchange. `on_confirmed` gets the monotonic time of a confirmation."""
 
@@ -70,14 +86,14 @@ class Witnesses:
 
     def request_reports(self) -> None:
         """Ask the witnesses. Schedule a barrier if there are none, or if one does not confirm."""
-        runtime, manifest = self._context.runtime, self._context.manifest
-        if manifest.server_count < MIN_SERVER_COUNT or not uses_endorsers(manifest):
+        runtime = self._context.runtime
+        if not uses_witnesses(self._context.manifest):
             self._schedule_barrier()
         elif self._request is None:
             self._request = request = _Request(
                 runtime.rng.getrandbits(63), runtime.get_monotonic_s()
             )
-            runtime.broadcast(self._select_witnesses(), WitnessRequest(request.request_id))
+            runtime.broadcast(select_witnesses(self._context), WitnessRequest(request.request_id))
             runtime.call_later(REPORT_TIMEOUT_S, lambda: self._expire_request(request))
 
     def handle_report(self, sender: int, report: WitnessReport) -> None:
@@ -112,16 +128,6 @@ class Witnesses:
             for server, request_id in self._unanswered_request_ids.items():
                 runtime.send(server, WitnessReport(request_id, digest, age_s))
             self._unanswered_request_ids.clear()
-
-    def _select_witnesses(self) -> list[int]:
-        """Prefer the leader's region, whose loss delays every receipt anyway."""
-        context = self._context
-        avoided = {context.term_owner, *context.lagging_servers, *context.surge_endorsers}
-        region = context.get_region(context.term_owner)
-        servers = sorted(
-            context.live_servers, key=lambda i: (i in avoided, context.get_region(i) != region)
-        )
-        return servers[: context.manifest.fault_limit + 1]
 
     def _expire_request(self, request: _Request) -> None:
         if request is self._request:

@@ -5,7 +5,6 @@ would complete the agreement of the malicious servers, so liveness does not suff
 """
 
 import asyncio
-from math import inf
 
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.ledger.state import ElectionState
@@ -20,8 +19,6 @@ class StateReader:
 
     def __init__(self, node: TallyNode) -> None:
         self._node = node
-        # The monotonic time before which every commit is known to be in this server's state.
-        self._current_at_s = -inf
 
     def get_ready_state(self) -> ElectionState:
         """Return the state of a server that has caught up since its start."""
@@ -41,13 +38,11 @@ class StateReader:
         """
         self.get_ready_state()
         context = self._node.context
-        now_s, is_current = context.runtime.get_monotonic_s(), context.replica.is_live
-        if is_current and now_s - self._current_at_s >= max_age_s:
-            results: asyncio.Queue[bool] = asyncio.Queue(1)
-            call_or_abort(context.replica.call_after_read_barrier, results.put_nowait)
-            if is_current := await results.get():
-                self._current_at_s = max(self._current_at_s, now_s)
-        if not is_current:
+        if not context.replica.is_live:
+            raise self.build_stale_error()
+        results: asyncio.Queue[bool] = asyncio.Queue(1)
+        call_or_abort(context.replica.confirm_commits, max_age_s, results.put_nowait)
+        if not await results.get():
             raise self.build_stale_error()
         return context.state
 
