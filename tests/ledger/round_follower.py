@@ -49,8 +49,7 @@ def verify_random_rounds(ledger, rng):
 
 
 def append_round(log, payloads):
-    is_prevalidated = all(map(log._machine.is_admissible, payloads))
-    log.append_records([LogRecord(0, payload, NO_VERDICT) for payload in payloads], is_prevalidated)
+    log.append_records([LogRecord(0, payload, NO_VERDICT) for payload in payloads])
 
 
 def get_type_name(entry):

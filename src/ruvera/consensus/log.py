@@ -235,12 +235,7 @@ class Log:
             index_judged_records()
             return self.get_root(size)
 
-        append_run = getattr(self._machine, "append_run", None)
-        if append_run and is_prevalidated and not any(record.verdict for record in records):
-            payloads = [record.payload for record in records]
-            if run_verdict := append_run(payloads):
-                judged_records += [LogRecord(term, item, run_verdict) for item in payloads]
-        for record in records[len(judged_records) :]:
+        for record in records:
             if (started_term := read_started_term(record.payload)) > term:
                 term = started_term
             known_verdict = record.verdict or None

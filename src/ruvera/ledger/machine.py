@@ -1,10 +1,8 @@
 """The replicated state machine: a speculative state for verdicts, and a committed one for reads."""
 
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import lru_cache, partial
-from itertools import repeat
-from typing import Any
 
 from ruvera.election.entries import (
     ClusterOpened,
@@ -19,7 +17,6 @@ from ruvera.election.entries import (
 )
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InvariantError
-from ruvera.ledger.columns import apply_run, is_run_accepted
 from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.listeners import EntryPublisher
 from ruvera.ledger.rollbacks import RootSource
@@ -92,18 +89,6 @@ class ElectionMachine(EntryPublisher):
         if verdict is ACCEPTED:
             return _ENCODED_ACCEPTED
         return known_verdict or _encode_common_verdict(verdict)
-
-    def append_run(self, payloads: Sequence[bytes]) -> bytes | None:
-        """Append the admissible `payloads` and return their common verdict, or do nothing."""
-        state = self.get_speculative_state()
-        run: list[Any] = list(map(try_decode_entry, payloads))
-        if not {ClusterOpened, SubtotalCommitted}.issuperset(map(type, run)):
-            return None
-        if not is_run_accepted(state, run):
-            return None
-        apply_run(state, run)
-        self._uncommitted += zip(payloads, repeat(ACCEPTED), run)
-        return _ENCODED_ACCEPTED
 
     def truncate(self, size: int) -> None:
         """Discard the entries from index `size` on, none of which may be committed."""
