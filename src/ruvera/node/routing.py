@@ -119,6 +119,7 @@ class RoutingRuntime:
             message = Envelope(self.server_index, receiver_index, payload, signature)
             receiver_index = self._select_next_hop(receiver_index)
         self._runtime.send(receiver_index, message)
+        self._liveness.loads.attach_report(receiver_index)
 
     def broadcast(self, receiver_indexes: Iterable[int], message: Record) -> None:
         if self._liveness.unreachable_servers and isinstance(message, RoutedMessage):

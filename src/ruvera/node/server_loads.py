@@ -2,14 +2,15 @@
 
 A busy server reports its own load to each live server in turn, and an idle one sends nothing. No
 server reports for another, so a false report can only attract or repel its sender's work. Since the
-reports' ages are evenly spread, the others react gradually and do not oscillate.
+reports' ages are evenly spread, the others react gradually and do not oscillate. A report leaves
+up to half an interval early if another message goes to its receiver, which saves its packets.
 See journal/decisions/load-shedding.md.
 """
 
 from collections.abc import Iterable, Sequence
 from heapq import nlargest
 from itertools import islice
-from math import ceil, inf
+from math import inf
 from statistics import fmean
 from typing import Annotated
 
@@ -99,7 +100,13 @@ class ServerLoads:
         self._reports: dict[int, tuple[LoadReport, float]] = {}
         self._loads: dict[int, float] = {}
         self._weights: dict[int, float] = {}
-        self._sent_count = 0.0
+        # Advances by `server_count` in one interval of reporting.
+        self._turn = 0.0
+        # By peer, the value of `_turn` after which it gets a report in a packet of its own.
+        self._due_turns: dict[int, float] = {
+            (runtime.server_index + offset) % server_count: offset
+            for offset in range(1, server_count)
+        }
         self._next_summary_s = 0.0
         runtime.subscribe(LoadReport, self._handle_report)
         replica.set_load_source(self.get_load)
@@ -180,17 +187,24 @@ class ServerLoads:
             self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
             self._summarize_reports(now_s)
 
+    def attach_report(self, receiver: int) -> None:
+        """Send a report that is half due now, so that it shares a packet with another message."""
+        own_report = self._reports.get(self._runtime.server_index)
+        if own_report and self._due_turns.get(receiver, inf) < self._turn + self._server_count / 2:
+            self._due_turns[receiver] = self._turn + self._server_count
+            self._runtime.send(receiver, own_report[0])
+
     def _list_weights(self, servers: Sequence[int]) -> list[float]:
         get_weight, idle_weight = self._weights.get, _IDLE_REPORT.weight
         return [get_weight(server, idle_weight) for server in servers]
 
     def _send_reports(self, report: LoadReport) -> None:
-        own_index, first_offset = self._runtime.server_index, ceil(self._sent_count)
-        self._sent_count += self._server_count * TICK_INTERVAL_S / self._interval_s
-        offsets = range(first_offset, ceil(self._sent_count))
-        receivers = {(own_index + offset) % self._server_count for offset in offsets} - {own_index}
-        if receivers := receivers.intersection(self._replica.live_servers):
-            self._runtime.broadcast(sorted(receivers), report)
+        self._turn += self._server_count * TICK_INTERVAL_S / self._interval_s
+        receivers = [server for server, turn in self._due_turns.items() if turn < self._turn]
+        for server in receivers:
+            self._due_turns[server] += self._server_count
+        if live_receivers := set(receivers).intersection(self._replica.live_servers):
+            self._runtime.broadcast(sorted(live_receivers), report)
 
     def _handle_report(self, sender: int, report: LoadReport) -> None:
         if not report.is_idle:
