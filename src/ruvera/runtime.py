@@ -156,7 +156,6 @@ def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:
     A server's ticks are multiples of `interval_s` from one origin, so its timers share wake-ups.
     A wake-up costs more than most callbacks; see journal/decisions/ballot-cpu.md.
     """
-    interval_s = max(interval_s, 0.2)
     time_s = runtime.get_monotonic_s() + runtime.server_index * _TICK_ORIGIN_STEP_S
     return 1.5 * interval_s - (time_s + interval_s / 2) % interval_s
 
