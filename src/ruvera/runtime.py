@@ -142,9 +142,6 @@ class Storage(Protocol):
         """Replace the snapshot with the output of `writer`, in the background and best-effort."""
 
 
-_CALLBACKS_BY_RUNTIME: dict[Runtime, dict[float, list[Callable[[], None]]]] = {}
-
-
 def execute_job(job: Callable[[], ResultT]) -> ResultT | VerificationError:
     """Return the result of `job`, or the VerificationError that it raised."""
     try:
@@ -165,18 +162,7 @@ def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:
 
 def call_periodically(runtime: Runtime, interval_s: float, callback: Callable[[], None]) -> None:
     """Run `callback` every `interval_s` for the life of the server."""
-    groups = _CALLBACKS_BY_RUNTIME.setdefault(runtime, {})
-    if interval_s in groups:
-        groups[interval_s].append(callback)
-        return
-    groups[interval_s] = callbacks = [callback]
-
-    def run_callbacks() -> None:
-        runtime.call_later(compute_tick_delay_s(runtime, interval_s), run_callbacks)
-        for item in callbacks:
-            item()
-
-    runtime.call_later(compute_tick_delay_s(runtime, interval_s), run_callbacks)
+    ConditionalTimer(runtime, interval_s, callback, lambda: True).start()
 
 
 class ConditionalTimer:
