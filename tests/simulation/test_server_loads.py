@@ -11,7 +11,8 @@ from ruvera.node.deposits import copier
 from ruvera.node.deposits.messages import StoreDeposits
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.liveness import Ping, Pong
-from ruvera.node.server_loads import IDLE_LOAD, LoadReport
+from ruvera.node.probes import RegionReply
+from ruvera.node.server_loads import IDLE_LOAD, MIN_REPORT_INTERVAL_S, LoadReport
 from ruvera.protocol import frames
 from ruvera.runtime import call_periodically
 from tests.simulation.harness.final_checks import wait_for_receipts
@@ -46,6 +47,28 @@ def test_only_busy_servers_report_and_their_reports_expire(election):
     cpu_shares[3] = 0.0
     election.world.run_for(9)
     assert not any(node.context.loads.has_reports for node in election.world.list_programs())
+
+
+@pytest.mark.parametrize("message_interval_s", [0.03, 0.7, 1.2, 2.0])
+def test_report_accompanies_other_messages_and_is_never_late(election, message_interval_s):
+    set_loads(election, {3: 0.9})
+    runtime, report_times_s, message_times_s = get_node(election, 3).context.runtime, [], []
+
+    def record_time(sender, receiver, message):
+        if (sender, receiver) == (3, 5):
+            times_s = report_times_s if isinstance(message, LoadReport) else message_times_s
+            times_s.append(election.world.now_s)
+        return True
+
+    election.world.message_filters.append(record_time)
+    election.world.run_for(0.013)
+    for _ in range(round(12 / message_interval_s)):
+        runtime.send(5, RegionReply())
+        election.world.run_for(message_interval_s)
+    gaps_s = [later - earlier for earlier, later in pairwise(report_times_s)]
+    assert 0.6 < min(gaps_s) <= max(gaps_s) < MIN_REPORT_INTERVAL_S + 0.11
+    if message_interval_s < MIN_REPORT_INTERVAL_S / 2:
+        assert set(report_times_s[1:]) <= set(message_times_s)
 
 
 def test_holders_have_spare_cpu_time_and_span_three_regions(election):
