@@ -116,6 +116,27 @@ def test_malicious_witnesses_cannot_make_an_old_barrier_recent(cluster):
     assert confirm_commits(cluster, second_reader, FAILURE_TIMEOUT_S) == [False]
 
 
+def test_failed_barrier_confirms_nothing_for_a_later_caller(cluster):
+    reader = list_readers(cluster)[0]
+    cluster.world.isolate_servers([reader])
+    for _ in range(2):
+        assert confirm_commits(cluster, reader, FAILURE_TIMEOUT_S, max_age_s=60) == [False]
+
+
+@pytest.mark.parametrize("delayed_type", [CommitReport, BarrierReply])
+def test_delayed_messages_do_not_extend_a_confirmation(cluster, delayed_type):
+    first_reader, second_reader, *_ = list_readers(cluster)
+    messages = cluster.record_messages(delayed_type)
+    cluster.world.message_filters.append(lambda _, __, item: not isinstance(item, delayed_type))
+    results = confirm_commits(cluster, first_reader, 0.3)
+    for message in list(messages):
+        cluster.deliver_message(*message)
+    cluster.world.run_for(BARRIER_INTERVAL_S - 0.3 + 0.05)
+    assert results == [True]
+    reader = first_reader if delayed_type is CommitReport else second_reader
+    assert confirm_commits(cluster, reader, COMMIT_REPORT_TIMEOUT_S - 0.1) == []
+
+
 @pytest.mark.parametrize("fault", ["repeated", "other_root", "uncommitted", "other_request"])
 def test_f_valid_reports_and_an_invalid_one_confirm_nothing(cluster, fault):
     reader, (witness, *others) = list_readers(cluster)[0], list_witnesses(cluster)

@@ -3,6 +3,7 @@
 from ruvera.consensus.authentication import PeerKeys
 from ruvera.consensus.messages import Endorsement, EndorsementRequest
 from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
+from ruvera.consensus.recent_commits import CommitReport, CommitRequest
 from ruvera.consensus.witnesses import WitnessReport, WitnessRequest
 
 
@@ -23,9 +24,11 @@ class FalseReplies:
     def _observe_message(self, sender, receiver, message):
         if sender in self._cluster.attacks:
             return True
-        if isinstance(message, Endorsement | WitnessReport | BarrierReply):
+        if isinstance(message, Endorsement | WitnessReport | BarrierReply | CommitReport):
             self._old_replies.setdefault((type(message), receiver), {}).setdefault(sender, message)
-        is_request = isinstance(message, EndorsementRequest | WitnessRequest | BarrierRequest)
+        is_request = isinstance(
+            message, EndorsementRequest | WitnessRequest | BarrierRequest | CommitRequest
+        )
         if is_request and (sender, message) not in self._answered_requests:
             self._answered_requests.add((sender, message))
             self._cluster.hosts[sender].runtime.schedule(0.0, self._answer_request, sender, message)
@@ -40,6 +43,9 @@ class FalseReplies:
             case WitnessRequest(request_id=request_id):
                 report = WitnessReport(request_id, log.compute_nonces_digest(), 0.0)
                 reply_type, replies = WitnessReport, dict.fromkeys(cluster.attacks, report)
+            case CommitRequest(request_id=request_id):
+                report = CommitReport(request_id, 0, log.get_root(0), 0.0)
+                reply_type, replies = CommitReport, dict.fromkeys(cluster.attacks, report)
             case BarrierRequest(request_id=request_id):
                 nonces = {i: log.get_nonce(i, log.committed_size) for i in cluster.attacks}
                 replies = {i: BarrierReply(request_id, nonce, 0, 0) for i, nonce in nonces.items()}
@@ -48,7 +54,7 @@ class FalseReplies:
         for sender, reply in [*replies.items(), *replies.items(), *old_replies.items()]:
             cluster.deliver_message(sender, requester, reply)
         cluster.event_counts[f"false {reply_type.__name__}"] += len(replies)
-        if isinstance(request, WitnessRequest):
+        if isinstance(request, WitnessRequest | CommitRequest):
             # A malicious leader selects the witnesses, through its list of live servers.
             for server in cluster.list_honest_servers():
                 cluster.deliver_message(requester, server.index, request)

@@ -4,7 +4,8 @@ from functools import partial
 
 from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.consensus.messages import Append, Submit
-from ruvera.consensus.read_barrier import BarrierReply, BarrierRequest
+from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S, BarrierReply, BarrierRequest
+from ruvera.consensus.recent_commits import CommitReport, CommitRequest
 from ruvera.consensus.witnesses import WitnessReport, WitnessRequest
 from tests.consensus.delegation.false_replies import FalseReplies
 from tests.consensus.delegation.monitor import MonitoredCluster
@@ -14,7 +15,14 @@ from tests.support.replicas import INADMISSIBLE_PREFIX
 
 POLL_INTERVAL_S = 0.5
 RECOVERY_TIMEOUT_S = 60
-CONFIRMATION_TYPES = (WitnessRequest, WitnessReport, BarrierRequest, BarrierReply)
+CONFIRMATION_TYPES = (
+    WitnessRequest,
+    WitnessReport,
+    BarrierRequest,
+    BarrierReply,
+    CommitRequest,
+    CommitReport,
+)
 
 
 def start_cluster(seed, is_leader_malicious):
@@ -126,6 +134,10 @@ def run_malicious_witnesses(seed):
     assert dropped_payload not in cluster.committed_indexes
     assert cluster.hosts[old_branch[0]].program.has_committed(dropped_payload)
     assert results and not any(results), "the reader would issue a receipt from a dropped branch"
+    commit_results = []
+    reader.confirm_commits(BARRIER_INTERVAL_S, commit_results.append)
+    world.run_until(lambda: commit_results, 5)
+    assert commit_results == [False], "the reader would deny a commit of the new branch"
     return cluster
 
 
