@@ -127,8 +127,9 @@ class CollectingDeals(RoundStage):
         is_final = not self._pending_tickets or age_s >= DEVICE_TIMEOUT_S
         deal_count = len(self._deals.deals) + self._unverified_count
         can_propose = deal_count >= self._quorum and self._dissolve_request is None
-        # Members of a failed gateway have come back on other gateways by then.
-        is_overdue = age_s >= FAILURE_DETECTION_S
+        # Members of a failed gateway have come back on other gateways by then. Only dealers get
+        # the request for a dissolve, so one before the first deal could only prevent the set.
+        is_overdue = age_s >= FAILURE_DETECTION_S and deal_count > 0
         if not is_final and (not (can_propose or is_overdue) or self._is_deal_expected(age_s)):
             return
         if self._unverified_count:
@@ -169,8 +170,7 @@ class CollectingDeals(RoundStage):
             if self._dissolve_request is not None:
                 self.round.send_request(item.voter)
         ages_s, threshold = sorted(self._deal_ages_s.values()), self._deals.cluster.threshold
-        if len(ages_s) >= threshold:
-            self._threshold_age_s = ages_s[threshold - 1]
+        self._threshold_age_s = max(ages_s[:threshold], default=0.0)
         self._timer_age_s = inf  # The timeout may now be later than the timer that has fired.
         self.advance()
 
@@ -211,7 +211,8 @@ class CollectingDeals(RoundStage):
     def _is_deal_expected(self, age_s: float) -> bool:
         context, tickets = self.round.context, self._pending_tickets.values()
         deal_bytes = self._deals.cluster.size * compute_share_size(context.manifest)
-        # A slow threshold of deals means that the servers or the network are slow for all.
+        # A late deal among the first threshold means that the servers or the network are slow for
+        # all. A dissolve would then repeat the work, and the next cluster would be slower still.
         timeout_s = max(
             2 * self._threshold_age_s,
             *(compute_deal_timeout_s(item, self._is_retry_quick, deal_bytes) for item in tickets),
