@@ -1,6 +1,7 @@
 """The gateway's side of its casts: it indexes them after each event, and performs their actions."""
 
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.errors import VerificationError
@@ -106,6 +107,7 @@ class CastDriver:
                 request_adoption(context, action.cluster_id, cast.voter_index)
             case actions.RequestDeposit():
                 self.deposit_request_count += 1
+                cast.session.await_deposit(partial(self.backlog.add_late_deposit, cast))
                 proof = b"" if action.is_exclusive else context.reserve.proof
                 cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive, proof)))
             case actions.DeferDeposit():

@@ -103,6 +103,12 @@ class DepositBacklog:
         self._release_due_deposits()
         self._timer.start()
 
+    def add_late_deposit(self, cast: Arrival, deposit: frames.Deposit) -> None:
+        """Hold `deposit` of the ended `cast`, unless the voter has a held one."""
+        if cast.voter_index not in self._deposits:
+            self.add_deposit(cast, deposit)
+            self.handle_departure(cast.voter_index)
+
     def discard_deposit(self, voter_index: int) -> None:
         """Forget the voter's deposit, if there is one."""
         self._deposits.pop(voter_index, None)

@@ -1,5 +1,6 @@
 """One device's connection: its state, frame budget, heartbeats and timeouts."""
 
+from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
@@ -67,6 +68,7 @@ class Session:
         self._base_interval_s = heartbeats.DEFAULT_INTERVAL_S
         self._last_progress_s = self._busy_interval_s = 0.0
         self._heartbeat_due_s = self._timeout_s = inf
+        self._on_late_deposit: Callable[[frames.Deposit], None] | None = None
         self._expect_hello()
 
     @property
@@ -90,12 +92,19 @@ class Session:
 
     def handle_frame(self, data: bytes) -> None:
         """Process one frame from the device."""
-        if self.state is State.CLOSED:
+        if self.state is State.CLOSED and self._on_late_deposit is None:
             return
         try:
             frame = self._decode_frame(data)
         except VerificationError:
             self.finish(frames.Refused(frames.RefusalReason.MALFORMED_FRAME))
+            self._stop_awaiting_deposit()
+            return
+        if isinstance(frame, frames.Deposit):
+            if self._on_late_deposit is not None and self.state is not State.CASTING:
+                self._on_late_deposit(frame)
+            self._stop_awaiting_deposit()
+        if self.state is State.CLOSED:
             return
         if isinstance(frame, frames.Open | frames.Hello):
             self._handle_first_frame(frame, data)
@@ -105,6 +114,7 @@ class Session:
 
     def handle_disconnect(self) -> None:
         """Release the session. Later calls do nothing."""
+        self._on_late_deposit = None
         self.set_state(State.CLOSED)
 
     def handle_deadline(self) -> None:
@@ -134,6 +144,13 @@ class Session:
         )
         self._schedule_deadline()
 
+    def await_deposit(self, on_late_deposit: Callable[[frames.Deposit], None]) -> None:
+        """Pass the next Deposit to `on_late_deposit` if it crosses an Excluded or a RetryAfter.
+
+        Its member may leave before the device can repeat it.
+        """
+        self._on_late_deposit = on_late_deposit
+
     def announce_load(self) -> int:
         """Return the `busy_next_frame_ms` of the Welcome that is sent next, and adopt it."""
         interval_s = self._owner.heartbeat_policy.base_interval_s
@@ -157,11 +174,21 @@ class Session:
         self.finish(frames.RetryAfter(int(delay_s * 1000), server_index))
 
     def finish(self, frame: frames.Counted | frames.Refused | frames.RetryAfter) -> None:
-        """Send a last frame and close the connection."""
-        if self.state is not State.CLOSED:
-            self._connection.send(encode(frame))
-            self.set_state(State.CLOSED)
+        """Send a last frame, and close the connection once no deposit is awaited."""
+        if self.state is State.CLOSED:
+            return
+        self._connection.send(encode(frame))
+        self.set_state(State.CLOSED)
+        if self._on_late_deposit is not None and isinstance(frame, frames.RetryAfter):
+            self._runtime.call_later(DEVICE_TIMEOUT_S, self._stop_awaiting_deposit)
+        else:
+            self._on_late_deposit = None
             self._connection.close()
+
+    def _stop_awaiting_deposit(self) -> None:
+        if self._on_late_deposit is not None and self.state is State.CLOSED:
+            self._connection.close()
+        self._on_late_deposit = None
 
     def _decode_frame(self, data: bytes) -> frames.DeviceFrame:
         self._frame_count += 1
