@@ -24,6 +24,10 @@ from ruvera.serialization import encode
 
 # Most casts have a receipt by then, and a deposit's proof follows within 3 s of the cast.
 REQUEST_DELAY_S = 2 * PEER_TIMEOUT_S
+# The proof takes two of the device's round trips besides that delay, which has this time for them.
+ROUND_TRIP_BUDGET_S = PEER_TIMEOUT_S / 2
+# A lobby's request for an exclusive deposit must still come first.
+MAX_SLOW_DEVICE_LEAD_S = PEER_TIMEOUT_S
 # In a surge, a receipt takes at least this long after a Certificate.
 MAX_REQUEST_LEAD_S = 0.7 * PEER_TIMEOUT_S
 # Far above the planned peak, 99% of the clusters commit within this time of their casts.
@@ -97,7 +101,8 @@ class CastDeposit:
         if is_urgent and not self._context.state.is_voting_paused:
             self._send_request()
             return
-        clock, due_s = self._environment.clock, self._arrival.started_s + REQUEST_DELAY_S
+        clock = self._environment.clock
+        due_s = self._arrival.started_s + self._get_request_delay_s()
         # This gateway and the next may both stall until the member has left. For a queued cast, a
         # later request would cost packets of its own, and make the heartbeats frequent again.
         # Without the reserve's proof, the deposit would be exclusive, and so forgo a peer cluster.
@@ -165,6 +170,14 @@ class CastDeposit:
     def handle_submission(self) -> None:
         """Record that the recorder has a deposit of the voter."""
         self._set_state(DepositState.SUBMITTED)
+
+    def _get_request_delay_s(self) -> float:
+        """In heavy traffic, a slow device's cluster is faster, and its deposit would add load."""
+        lead_s = 2 * self._arrival.hello.response_time_ms / 1000 - ROUND_TRIP_BUDGET_S
+        placement = self._environment.placement
+        if lead_s <= 0 or placement.traffic.is_heavy() or placement.is_surging():
+            return REQUEST_DELAY_S
+        return REQUEST_DELAY_S - min(lead_s, MAX_SLOW_DEVICE_LEAD_S)
 
     def _set_state(self, state: DepositState) -> None:
         verify_transition(DEPOSIT_TRANSITIONS, self.state, state)
