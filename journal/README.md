@@ -61,6 +61,7 @@ Models wrote every review here; none is an expert audit.
 - [Fast failure detection against false suspicions](decisions/failure-detection.md)
 - [A device upgrades a fallback that the ledger lacks](decisions/fallbacks-without-a-reserve.md)
 - [One lobby rule in five lines](decisions/five-line-lobby.md)
+- [Five redesigns of the work that every server does](decisions/follower-redesigns.md)
 - [Forks and deliberate recovery](decisions/forks-and-recovery.md)
 - [Four lobby rules](decisions/four-lobby-rules.md)
 - [The cost of a cast above the socket](decisions/gateway-cost.md)

@@ -75,7 +75,7 @@ The shared array also saves 40 MB, and its copy after each truncation. A further
 Six simulated elections had the same trace checksum before and after, and all builds gave the benchmark's ledger the same closing root.
 
 **What stands in the way.** A cluster takes 84 Python calls, and no function has over 5% of the time. Of 171 us, decoding, judging and the first application take 72, the second application 25,
-batch listeners 13, the Merkle tree 13, and storage with its thread and the event loop 48. Even one state would leave about 70 us on the idle machine. So 50 us needs entries in columns, judged by array operations.
+batch listeners 13, the Merkle tree 13, and storage with its thread and the event loop 48. Even one state would leave about 70 us on the idle machine. So we expected 50 us from entries in columns, but [those gained 1.4%](follower-redesigns.md#entries-in-columns).
 The wrappers have no headroom: decompressing the point is 5.0 of the 5.6 us of `VerifyingKey`, and `Decoder.decode` is nearly all msgspec. An endorser's time is nearly all signatures, at 43 us each.
 
 **Two bugs.** The dissolve proof's check was first added to the state machine's `is_admissible` alone. A mirror's workers had their own copy of that function, and so took a forged proof for valid.

@@ -88,8 +88,8 @@ The WAL checkpoints of all servers still fall within about 1.5 s, which matters 
 | Less Python in the key directory's write | It takes 1.1 ms, of which 0.7 is the kernel's. Only a new file format would help. |
 | Slower or conditional ticks for repair, lobby and reserve | Not built. Each takes 0.2 to 0.3 ms a second, and the first callback of a wake-up pays the cache misses for the others: repair took 0.28 or 0.69 ms in two halves of one run. |
 | No barrier for `/v1/result` until the grace can have ended | Not built: about 0.9 ms a ballot, by arithmetic. The grace is the margin for a follower whose clock estimate lags while a leader withholds commits. |
-| Witnesses run the full read barrier for others | Not built. At most 2 ms a ballot, all of it at the close. A reader would wait for the witness's next barrier, or five witnesses would each handle 2,000 messages a second. |
-| Entries in columns | Not built. At 20,000 a minute, 50 instead of 75 µs a cluster is 0.4 ms a second. |
+| Witnesses run the full read barrier for others | [Built later, and kept.](../decisions/follower-redesigns.md#read-barriers) We had estimated at most 2 ms a ballot, and 2,000 messages a second on each witness. |
+| Entries in columns | [Built later, and reverted.](../decisions/follower-redesigns.md#entries-in-columns) At 20,000 a minute, 50 instead of 75 µs a cluster is 0.4 ms a second. |
 
 **Wrong guess.** A profile with 21,000 calls a second suggested that the frequent ones matter, such as 680 readings of the clock. They run warm. The cost is in the code that runs once in a wake-up.
 
@@ -98,4 +98,4 @@ The WAL checkpoints of all servers still fall within about 1.5 s, which matters 
 - **No large item is left.** A follower wakes 85 times a second while voting and 30 times when idle, at about 0.6 ms each, and no row of its fixed costs has over 13%.
   Rounds with their syncs, acknowledgements and endorsements are 13.7 ms a second before their share of the wake-ups. The 11 ms a second that the target still needs would take about half as many rounds, which adds 0.2 s to each of a cast's two commits.
 - **A cluster takes 75 to 76 µs** in `benchmarks.entry_cost` (98 to 100 under load), against a target of 50. Applying it twice is 36%, the rules 18%, decoding 9%, hashing 7%, batch listeners 4% and storage 11%. No line has over 8%.
-- **Read barriers are quadratic.** From the closing time on, each server that is asked for the result runs one a second, of 400 messages. With all 200 asked, that is the last row of the machines' table.
+- **Read barriers were quadratic** until [witnesses shared theirs](../decisions/follower-redesigns.md#read-barriers). Each server that was asked for the result ran one a second, which is the last row of the machines' table.
