@@ -4,7 +4,6 @@ from collections import Counter
 
 import pytest
 
-from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.deposit_entries import SetConfirmed, SetRestored, sign_trustee_entry
 from ruvera.election.entries import SubtotalCommitted, encode_entry
@@ -17,6 +16,7 @@ from tests.simulation.harness.recovery_steps import (
     NO,
     add_depositors,
     create_snapshots,
+    recover_from_snapshots,
     resume_voting,
 )
 from tests.simulation.harness.uncounted_voters import classify_voters
@@ -27,29 +27,6 @@ from tests.support.decisions import create_marks
 @pytest.fixture
 def election(standing_election):
     return standing_election
-
-
-def recover_from_snapshots(election, snapshots, should_resume=True):
-    """Stop everything, and recover the servers without the trustees."""
-    for trustee in election.trustees:
-        trustee.crash()
-    # The monitor starts again, and then checks the recovered branch alone.
-    election.world.message_filters.remove(election.ledger._check_message)
-    election.ledger.__init__(election.world, election.manifest)
-    for host in election.world.hosts:
-        election.crash_server(host.index)
-        host.restore_disk(snapshots[host.index])
-        record_recovery_consent(host.disk, election.manifest, True, are_trustees_waived=True)
-    for host in election.world.hosts:
-        host.start()
-    nodes = election.list_honest_nodes()
-    election.wait_until(
-        lambda: all(node.context.state.recoveries for node in nodes), 90, "recovery"
-    )
-    state = election.get_state()
-    assert not state.deposits.open_sets and not state.ballot_count
-    if state.is_voting_paused and should_resume:
-        resume_voting(election)
 
 
 def discard_unconfirmed_set(monitor, set_id):

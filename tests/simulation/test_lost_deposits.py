@@ -5,11 +5,13 @@ from msgspec.structs import replace
 
 from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.errors import VerificationError
+from ruvera.ledger.deposits import UncountedReason
 from ruvera.node.deposits.copier import COPY_DELAY_S
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election
 from tests.simulation.harness.gateways import RawDevice, create_open
 from tests.simulation.harness.observers import list_entries
+from tests.simulation.harness.recovery_steps import create_snapshots, recover_from_snapshots
 from tests.simulation.harness.uncounted_voters import compute_promised_stay_s
 
 
@@ -113,6 +115,51 @@ def test_deposits_that_no_trustee_has_do_not_starve_the_upload(election, monkeyp
     for node in election.list_honest_nodes():
         missing_deposits = node.deposits.copier.list_missing_deposits()
         assert {deposit.digest for deposit in missing_deposits} == lost_digests
+
+
+def recover_without_deposits(election):
+    """Keep the whole ledger, but no share, like a recovery from old backups and a mirror."""
+    for node in election.list_honest_nodes():
+        node.deposits.table.erase_all()
+    election.world.run_for(1)
+    recover_from_snapshots(election, create_snapshots(election))
+
+
+def test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares(election):
+    """K535: it proved them during its first search, so connected members left too early."""
+    devices = add_depositors(election, 10, leave_after_s=None)
+    election.world.run_for(10)
+    recover_without_deposits(election)
+    for node in election.list_honest_nodes():
+        assert not node.deposits.copier.is_restored
+        assert node.deposits.recorder.get_proof_index(devices[0].row.voter_index) is None
+    election.world.run_for(compute_promised_stay_s(70))
+    tables = [node.deposits.table for node in election.list_honest_nodes()]
+    for digest in election.deposits.deposits:
+        assert any(table.has_deposit(digest) for table in tables)
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "member_count", "spread_s"), [(0, 25, 0.5), (30, 25, 0.5), (30, 12, 60)]
+)
+def test_later_members_replace_a_reserve_whose_shares_are_lost(
+    election, delay_s, member_count, spread_s
+):
+    """K534: they made fallbacks, and the trustees deleted the reserve only after the close."""
+    election.schedule_close(600)
+    add_depositors(election, 12)
+    election.world.run_for(10)
+    recover_without_deposits(election)
+    election.world.run_for(delay_s)
+    devices = election.add_leaving_devices(member_count, spread_s, rtt_ms=70.0)
+    election.wait_for_devices(devices)
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().grace_ended_index, 150, "end of the grace")
+    run_only_trustees(election, range(4))
+    election.wait_until(lambda: election.get_state().counts, 400, "result")
+    state = election.get_state()
+    assert state.ballot_count == member_count
+    assert state.deposits.list_uncounted() == [(x, UncountedReason.UNUSABLE) for x in range(12)]
 
 
 def test_server_refuses_an_uploaded_deposit_with_a_false_share(election):

@@ -9,7 +9,11 @@ import pytest
 
 from tests.simulation.harness import random_trustee_attacks, sparse_election
 from tests.simulation.harness.random_election import create_election, run_election
+from tests.simulation.harness.uncounted_voters import classify_voters
 from tests.simulation.run import run_seed
+
+# One poll of the ledger, and the fetch of a deposit that it names.
+TRUSTEE_LAG_S = 0.5
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -43,7 +47,13 @@ def test_recovery_waits_for_stopped_trustees_and_drops_no_ballot(seed: int) -> N
         election.has_recovery = election.restores_backups = True
         random_trustee_attacks.run_election(election)
         assert "restore_backups" in election.fault_names
-        assert election.timely_voter_counts.keys() == {"counted"}
+        assert election.timely_voter_counts.keys() <= {"counted", "dropped"}
+        # Every server's disk is lost, so only a deposit that a trustee has fetched can survive.
+        outcomes, loss_s = classify_voters(election), election.ledger.recoveries[0].start_s
+        for device in election.devices:
+            if outcomes.get(device.row.voter_index) == "dropped":
+                assert not device.has_receipt
+                assert device.deposit_s is None or device.deposit_s >= loss_s - TRUSTEE_LAG_S
 
 
 def test_set_is_restored_while_a_server_returns_to_the_dropped_branch() -> None:

@@ -40,6 +40,8 @@ class NodeContext:
     reserve: ReserveProver
     # The latest joins that this server verified as a gateway, and need not verify as an attester.
     verified_joins: OrderedDict[Join, Point] = field(default_factory=OrderedDict)
+    # The numbers of the exclusive deposits that may be lost. Only DepositCopier modifies it.
+    missing_reserve_numbers: set[int] = field(default_factory=set)
     # The join ID of the latest headers whose signature this server verified, with the key.
     _join_ids: OrderedDict[tuple[JoinHeader, bytes], bytes] = field(default_factory=OrderedDict)
 
@@ -67,6 +69,18 @@ class NodeContext:
     def may_count_ballots(self) -> bool:
         """Whether the ledger cannot have lost the revocation of an open cluster's member."""
         return not self.state.is_voting_paused and not self.state.is_officer_waived
+
+    def count_usable_reserve(self) -> int:
+        """Return how many pending deposits are exclusive, without those that may be lost.
+
+        A mirror can restore the entries of deposits whose shares no disk has. The ledger counts
+        them until the trustees report them as unusable, which may be after the close.
+        """
+        pending = self.state.deposits.pending
+        missing_count = sum(
+            pending.get_deposit(x) is not None for x in self.missing_reserve_numbers
+        )
+        return max(0, pending.exclusive_count - missing_count)
 
     def verify_header(self, header: JoinHeader, voter_key: bytes) -> bytes:
         """Verify that `voter_key` signed `header`, and return the join ID.

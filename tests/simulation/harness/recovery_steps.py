@@ -1,5 +1,6 @@
 """The steps around a recovery of an election with deposits."""
 
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.entries import encode_entry
 from tests.support.ledgers import create_resumption
 
@@ -14,6 +15,29 @@ def add_depositors(election, count):
 
 def create_snapshots(election):
     return [host.disk.create_snapshot() for host in election.world.hosts]
+
+
+def recover_from_snapshots(election, snapshots, should_resume=True):
+    """Stop everything, and recover the servers without the trustees."""
+    for trustee in election.trustees:
+        trustee.crash()
+    # The monitor starts again, and then checks the recovered branch alone.
+    election.world.message_filters.remove(election.ledger._check_message)
+    election.ledger.__init__(election.world, election.manifest)
+    for host in election.world.hosts:
+        election.crash_server(host.index)
+        host.restore_disk(snapshots[host.index])
+        record_recovery_consent(host.disk, election.manifest, True, are_trustees_waived=True)
+    for host in election.world.hosts:
+        host.start()
+    nodes = election.list_honest_nodes()
+    election.wait_until(
+        lambda: all(node.context.state.recoveries for node in nodes), 90, "recovery"
+    )
+    state = election.get_state()
+    assert not state.deposits.open_sets and not state.ballot_count
+    if state.is_voting_paused and should_resume:
+        resume_voting(election)
 
 
 def resume_voting(election):

@@ -113,6 +113,14 @@ class DepositCopier:
         is_exhausted = search is not None and self._has_asked_all(search)
         return is_exhausted and not self._table.has_deposit(digest)
 
+    def may_be_lost(self, deposit: RecordedDeposit) -> bool:
+        """Return whether `deposit` is missing, or precedes a recovery and is not yet found."""
+        recoveries = self._context.state.recoveries
+        is_older = bool(recoveries) and (deposit.ledger_index or 0) < recoveries[-1].ledger_index
+        if is_older and not self.is_restored:
+            return not self._table.has_deposit(deposit.digest)
+        return self.is_missing(deposit.digest)
+
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         context = self._context
         is_new = verdict.is_accepted and context.replica.is_ready
@@ -151,6 +159,12 @@ class DepositCopier:
         self._timer.start()
         self.is_restored |= -inf not in times_s.values() and all(
             map(self._has_asked_all, self._searches.values())
+        )
+        context.missing_reserve_numbers.clear()
+        context.missing_reserve_numbers.update(
+            search.deposit.number
+            for search in self._searches.values()
+            if search.deposit.is_exclusive and self.may_be_lost(search.deposit)
         )
 
     def _send_requests(self) -> None:

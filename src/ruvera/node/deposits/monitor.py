@@ -85,7 +85,7 @@ class DepositMonitor:
         is_late = self._clock.get_time_until_close_s() <= WARNING_PERIOD_SHARE * period_s
         if not is_late or not state.deposits.pending or state.grace_ended_index is not None:
             return 0
-        return max(0, MIN_SET_SIZE - state.deposits.pending.exclusive_count)
+        return max(0, MIN_SET_SIZE - self._context.count_usable_reserve())
 
     def _sample_trustees(self) -> None:
         now_s = self._context.runtime.get_monotonic_s()

@@ -95,12 +95,12 @@ class DepositRecorder:
         return voter_index in self._voters
 
     def get_proof_index(self, voter_index: int) -> int | None:
-        """Return the ledger index that proves the voter's deposit, unless no server has its shares.
+        """Return the ledger index that proves the voter's deposit, unless its shares may be lost.
 
         Without a proof, a device sends its deposit again, and so restores them.
         """
         deposit = self._context.state.deposits.get_deposit(voter_index)
-        if deposit is None or self._copier.is_missing(deposit.digest):
+        if deposit is None or self._copier.may_be_lost(deposit):
             return None
         return deposit.ledger_index
 

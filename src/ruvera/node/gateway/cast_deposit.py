@@ -243,7 +243,7 @@ class CastDeposit:
             self._context.state.deposits,
             self._environment.unproven_exclusive_casts,
         )
-        is_short = deposits.pending.exclusive_count + len(unproven) < deposits.reserve_size
+        is_short = self._context.count_usable_reserve() + len(unproven) < deposits.reserve_size
         return is_short and self._may_be_exclusive() and self._is_selected_for_reserve()
 
     def _is_selected_for_queue(self) -> bool:

@@ -40,7 +40,7 @@ class ExclusiveRequests:
         extra_count = (
             SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._history.is_set_due()
         )
-        missing_count = deposits.reserve_size - deposits.pending.exclusive_count
+        missing_count = deposits.reserve_size - self._context.count_usable_reserve()
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
         response_time_s = min(ticket.response_time_ms / 1000, timing.DEVICE_TIMEOUT_S)
