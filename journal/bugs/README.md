@@ -345,4 +345,6 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K531 | fixed: the grace ran while gateways redirected each Open | test_withholding_quorum.py | [k436-too-few-holders](k436-too-few-holders.md) |
 | K532 | a limit that the monitor did not know: a postal mark excludes the restoration of a set | test_dropped_sets.py::test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |
 | K533 | fixed: a deposit that only some trustees had fetched blocked the last set | test_lost_deposits.py::test_trustee_supplies_the_shares_that_the_servers_and_other_trustees_lack | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |
+| K534 | fixed: servers relied on a reserve whose shares were lost | test_lost_deposits.py::test_later_members_replace_a_reserve_whose_shares_are_lost | [k534-entries-without-shares](k534-entries-without-shares.md) |
+| K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round | test_withholding_quorum.py | [k550-live-without-commits](k550-live-without-commits.md) |

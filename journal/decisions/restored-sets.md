@@ -62,7 +62,7 @@ It shows one cost. If two recoveries drop overlapping sets, trustees who confirm
 
 | Bug | Change | Rejected, and why |
 | --- | --- | --- |
-| All holders lost their disks within 60 s | Every server copies a deposit at once, up to 2% of the highest deposit rate. | Trustees keep all shares: it multiplies their traffic by about `s`, and puts more shares on laptops. Not built. |
+| All holders lost their disks within 60 s | Every server copies a deposit at once, up to 2% of the highest deposit rate. | Trustees keep all shares: it multiplies their traffic by about `s`, and puts more shares on laptops. [K533](../bugs/k533-partly-fetched-deposits.md) later needed it, and the factor is 1.2 to 1.8. |
 | Its member was still told "deposited" | A gateway omits the proof once every server has failed to send the deposit. The device then repeats it, which restores the shares. | The helpdesk still says "deposited" until the ledger deletes it, since `t` trustees may hold their shares. |
 | One trustee remembered a dropped set, refused the next one, and another was lost | That trustee now restores the set, and all confirm it. | If it returns after the next set has opened, it must refuse: it cannot know that the first was never certified. |
 | One deposit that a running trustee cannot use blocked the last set, and an abandonment lost all | The abandonment first drops only such deposits. | Leaving them out without consent: one malicious trustee could then choose whom to drop while another sleeps. |
