@@ -34,5 +34,5 @@ A set's evidence still waits for all its holders, which delays the receipt but l
 
 So such a server can still cost a member who casts in the last 4 s of the grace, as the [threat model](../../docs/threat-model.md) states.
 
-**Tests.** `tests/simulation/test_withholding_quorum.py` withholds each kind of message for the whole grace, and checks that a late member stays uncounted.
+**Tests.** `tests/simulation/test_withholding_quorum.py` withholds each kind of message for the whole grace, and checks that a late member stays uncounted. On 614ceea9, each case that withholds a message fails.
 `tests/node/test_upload.py` has the bounds on holders and regions, and `test_begin_time.py` and `status-tracker.test.ts` the devices' rule.

@@ -17,6 +17,7 @@ The attack now uses 10.6 s of the test's grace, instead of all 30. Such servers 
 | A limit on the age of uncommitted entries | Not built. On the slowest supported disks, an honest commit takes over 7 s. |
 | Stop only the grace's count | Not built. Gateways would admit voters during that pause. |
 
-**Limit.** A server that signs one round in every few terms keeps the ledger live, with a commit about every 15 s. That can cost a member who casts near the end of the grace. It was not measured.
+**Limit.** A server that signs one round in every few terms keeps the grace running. In four runs with a grace of 30 s, it signed only when no server would otherwise be live.
+A deposit's proof then took 14 to 29 s, and each member was counted. One who leaves before the proof, or casts at the very end, may not be.
 
 **Test.** `test_grace_pauses_while_a_server_acknowledges_rounds_without_signing_them`, in `test_withholding_quorum.py`. Without the fix, its member is not counted.
