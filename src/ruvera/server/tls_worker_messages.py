@@ -5,10 +5,12 @@ HTTP connections back.
 """
 
 import socket
+from typing import Any
 
 import msgspec
 
-from ruvera.protocol.frames import JoinHeader
+from ruvera.node.gateway.heartbeats import HeartbeatPolicy
+from ruvera.protocol.frames import JoinHeader, WaitReason
 from ruvera.server.worker_frames import build_frame
 
 
@@ -61,9 +63,9 @@ class Output(_Message, tag=4):
     """A session's frames for its device, and its state after them."""
 
     connection_id: int
-    frames: list[bytes]
-    is_seated: bool = False
-    is_closed: bool = False
+    calls: list[tuple[Any, ...]]
+    wait_reason: WaitReason = WaitReason.LOBBY
+    policy: HeartbeatPolicy = HeartbeatPolicy()
 
 
 class ReloadCertificate(_Message, tag=5):

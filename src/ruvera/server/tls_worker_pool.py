@@ -15,6 +15,7 @@ from functools import partial
 from ruvera.node.gateway.session import Connection
 from ruvera.protocol.frames import JoinHeader
 from ruvera.server.device_socket import DeviceSession
+from ruvera.server.remote_sessions import SessionProxy
 from ruvera.server.tls_worker_messages import (
     Connected,
     Disconnected,
@@ -55,11 +56,11 @@ class _RemoteConnection:
         self._worker, self._connection_id = worker, connection_id
         self.session = open_session(self)
 
-    def send(self, frame: bytes) -> None:
-        self._worker.get_output(self._connection_id).frames.append(frame)
+    def create_proxy(self, gateway: object) -> SessionProxy:
+        return SessionProxy(self._add_call, gateway)
 
-    def close(self) -> None:
-        self.is_closed = self._worker.get_output(self._connection_id).is_closed = True
+    def _add_call(self, *call: object) -> None:
+        self._worker.get_output(self._connection_id).calls.append(call)
 
     def end_session(self) -> None:
         self.session.handle_disconnect()
@@ -135,7 +136,8 @@ class _TlsWorker(Worker):
         messages: list[ServerMessage] = []
         for connection_id, output in self._outputs.items():
             if (connection := self._connections.get(connection_id)) is not None:
-                output.is_seated = connection.session.is_seated
+                output.wait_reason = connection.session.wait_reason
+                output.policy = connection.session._gateway.heartbeat_policy
                 messages.append(output)
         self._outputs.clear()
         self.send_frame(encode_frame(messages))
