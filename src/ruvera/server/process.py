@@ -43,7 +43,6 @@ from ruvera.server.loop_runtime import LoopRuntime
 from ruvera.server.metrics import ServerCollector
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.public_port import serve_public_port
-from ruvera.server.round_worker import RoundWorkerPool
 from ruvera.server.sockets import create_listening_socket
 from ruvera.server.status import StatusBuilder
 from ruvera.server.storage import GroupCommitStorage
@@ -185,17 +184,8 @@ async def start_components(
     tls_workers = TlsWorkerPool(
         tls_settings, compute_tls_worker_count(worker_count), node.context.add_verified_header
     )
-    round_workers = RoundWorkerPool()
-    resources.push_async_callback(round_workers.stop_workers)
-    if worker_count:
-        round_workers.start_worker(node.coordinator, options.election_directory)
     metrics = ServerCollector(
-        node,
-        status_builder,
-        transport,
-        storage,
-        admission,
-        (runtime.worker_pool, tls_workers, round_workers),
+        node, status_builder, transport, storage, admission, (runtime.worker_pool, tls_workers)
     ).create_registry()
     application = create_application(node, status_builder, metrics)
     await resources.enter_async_context(

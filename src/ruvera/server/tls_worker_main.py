@@ -31,7 +31,6 @@ from ruvera.server.http_relay import HttpRelay
 from ruvera.server.huge_pages import start_heap_collapsing
 from ruvera.server.logs import configure_logging, log_loop_exception
 from ruvera.server.memory_usage import read_peak_rss_bytes
-from ruvera.server.remote_sessions import WorkerOwner, WorkerSession
 from ruvera.server.request_router import (
     MAX_HANDSHAKE_COUNT,
     MAX_READER_COUNT,
@@ -70,15 +69,9 @@ class RemoteSession:
         self, link: "ServerLink", connection_id: int, connection: DeviceConnection
     ) -> None:
         self.is_seated = self._has_hello = False
-        self._session = WorkerSession(link.owner, connection, link.owner)
-        self._session.remote = self
         self._link, self._connection_id, self._connection = link, connection_id, connection
 
     def handle_frame(self, data: bytes) -> None:
-        """Pass one message of the device to its session."""
-        self._session.handle_frame(data)
-
-    def forward_frame(self, data: bytes) -> None:
         """Forward one message of the device, unless the session has ended."""
         if self._connection_id not in self._link.sessions:
             return
@@ -93,19 +86,15 @@ class RemoteSession:
         """End the session. Later calls do nothing."""
         if self._link.sessions.pop(self._connection_id, None) is not None:
             self._link.send_message(Disconnected(self._connection_id))
-            self._session.handle_disconnect()
-            self._session.remote = None
 
     def apply_output(self, output: Output) -> None:
         """Perform the calls that the server's session has made."""
-        session, self._link.owner.heartbeat_policy = self._session, output.policy
-        for name, *arguments in output.calls:
-            if session.remote is not None:
-                session.wait_reason = output.wait_reason
-                getattr(session, name)(*arguments)
-        session.wait_reason = output.wait_reason
-        self.is_seated = session.is_seated
+        self.is_seated = output.is_seated
+        for frame in output.frames:
+            self._connection.send(frame)
         self._connection.flush()
+        if output.is_closed:
+            self._connection.close()
 
 
 class ServerLink:
@@ -212,7 +201,6 @@ async def serve_connections(connection: socket.socket, settings: TlsWorkerSettin
     verify_header = partial(verify_roll_signature, settings.manifest_digest, roll)
     link = ServerLink(connection, certificate, verify_header)
     channel = socket.socket(fileno=sys.stdout.fileno())
-    link.owner = WorkerOwner(settings.max_frame_bytes)
     endpoint = DeviceEndpoint(
         link.open_session,
         settings.max_frame_bytes,

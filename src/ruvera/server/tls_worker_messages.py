@@ -5,12 +5,10 @@ HTTP connections back.
 """
 
 import socket
-from typing import Any
 
 import msgspec
 
-from ruvera.node.gateway.heartbeats import HeartbeatPolicy
-from ruvera.protocol.frames import JoinHeader, WaitReason
+from ruvera.protocol.frames import JoinHeader
 from ruvera.server.worker_frames import build_frame
 
 
@@ -63,9 +61,9 @@ class Output(_Message, tag=4):
     """A session's frames for its device, and its state after them."""
 
     connection_id: int
-    calls: list[tuple[Any, ...]]
-    wait_reason: WaitReason = WaitReason.LOBBY
-    policy: HeartbeatPolicy = HeartbeatPolicy()
+    frames: list[bytes]
+    is_seated: bool = False
+    is_closed: bool = False
 
 
 class ReloadCertificate(_Message, tag=5):

@@ -15,7 +15,6 @@ from functools import partial
 from ruvera.node.gateway.session import Connection
 from ruvera.protocol.frames import JoinHeader
 from ruvera.server.device_socket import DeviceSession
-from ruvera.server.remote_sessions import SessionProxy
 from ruvera.server.tls_worker_messages import (
     Connected,
     Disconnected,
@@ -56,11 +55,11 @@ class _RemoteConnection:
         self._worker, self._connection_id = worker, connection_id
         self.session = open_session(self)
 
-    def create_proxy(self, gateway: object) -> SessionProxy:
-        return SessionProxy(self._add_call, gateway)
+    def send(self, frame: bytes) -> None:
+        self._worker.get_output(self._connection_id).frames.append(frame)
 
-    def _add_call(self, *call: object) -> None:
-        self._worker.get_output(self._connection_id).calls.append(call)
+    def close(self) -> None:
+        self.is_closed = self._worker.get_output(self._connection_id).is_closed = True
 
     def end_session(self) -> None:
         self.session.handle_disconnect()
@@ -136,8 +135,7 @@ class _TlsWorker(Worker):
         messages: list[ServerMessage] = []
         for connection_id, output in self._outputs.items():
             if (connection := self._connections.get(connection_id)) is not None:
-                output.wait_reason = connection.session.wait_reason
-                output.policy = connection.session._gateway.heartbeat_policy
+                output.is_seated = connection.session.is_seated
                 messages.append(output)
         self._outputs.clear()
         self.send_frame(encode_frame(messages))

@@ -3,7 +3,6 @@
 from collections import defaultdict, deque
 from collections.abc import Sequence
 from functools import partial
-from typing import Any
 
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
@@ -64,7 +63,6 @@ class Coordinator:
         election_clock: ElectionClock,
     ) -> None:
         self.rounds: dict[bytes, Round] = {}
-        self.delegate: Any = None
         self._context = context
         self._placement = placement
         self._fetcher = fetcher
@@ -134,37 +132,24 @@ class Coordinator:
         if len(voters) - len(unavailable) < quorum:
             context.runtime.send(lobby, CancelRoster(message.nonce, unavailable))
             return
-        if self.delegate and self.delegate.is_ready:
-            if not self._is_delegated(cluster_id):
-                self.delegate.start_round(cluster_id, lobby, message)
-            return
         cluster_round = self._create_round(cluster_id, message.tickets)
         stage = CollectingDeals(cluster_round, lobby, message, deals)
         self._rosters.add_roster(cluster_id, stage.roster)
         context.runtime.broadcast(stage.standbys, StandbyRoster(cluster_id, encode(message)))
         cluster_round.enter_stage(stage)
 
-    def _is_delegated(self, cluster_id: bytes) -> bool:
-        return bool(self.delegate and cluster_id in self.delegate.cluster_ids)
-
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)
-        if isinstance(reply, ClusterReply) and self._is_delegated(reply.cluster_id):
-            self.delegate.forward_message(sender, message)
-        elif isinstance(reply, ClusterReply) and reply.cluster_id in self.rounds:
+        if isinstance(reply, ClusterReply) and reply.cluster_id in self.rounds:
             self.rounds[reply.cluster_id].handle_reply(sender, message.voter_index, reply)
 
     def _handle_attach(self, sender: int, message: AttachMember) -> None:
-        if self._is_delegated(message.cluster_id):
-            self.delegate.forward_message(sender, message)
-        elif cluster_round := self.rounds.get(message.cluster_id):
+        if cluster_round := self.rounds.get(message.cluster_id):
             cluster_round.attach_member(sender, message)
         else:
             self._early_attaches[sender].append(message)
 
     def _handle_attestation(self, sender: int, message: JoinsAttested) -> None:
-        if self._is_delegated(message.cluster_id):
-            self.delegate.forward_message(sender, message)
         cluster_round = self.rounds.get(message.cluster_id)
         stage = cluster_round and cluster_round.stage
         if isinstance(stage, CollectingDeals) and stage.attestations and stage.opening is None:
@@ -174,8 +159,6 @@ class Coordinator:
     def _handle_stored(self, sender: int, message: EvidenceStored) -> None:
         if not self._is_responsible(message.cluster_id):
             return  # A round outlives its cluster until the next tick.
-        if self._is_delegated(message.cluster_id):
-            self.delegate.forward_message(sender, message)
         cluster_round = self.rounds.get(message.cluster_id)
         if cluster_round is not None and cluster_round.replication is not None:
             cluster_round.replication.handle_acknowledgement(sender, message)
@@ -192,10 +175,7 @@ class Coordinator:
                 self._advance_own_cluster(entry.cluster_id)
 
     def _advance_own_cluster(self, cluster_id: bytes) -> None:
-        if self._is_delegated(cluster_id):
-            if cluster := self._context.state.open_clusters.get(cluster_id):
-                self.delegate.add_event("handle_opening", cluster_id, cluster)
-        elif cluster_round := self.rounds.get(cluster_id):
+        if cluster_round := self.rounds.get(cluster_id):
             cluster_round.stage.advance()
         else:
             self._may_have_orphans = True
@@ -239,8 +219,7 @@ class Coordinator:
             return
         self._may_have_orphans = False
         for cluster_id in list(context.state.open_clusters):
-            is_running = cluster_id in self.rounds or self._is_delegated(cluster_id)
-            if not is_running and self._is_responsible(cluster_id):
+            if cluster_id not in self.rounds and self._is_responsible(cluster_id):
                 self._take_over_cluster(cluster_id)
 
     def _take_over_cluster(self, cluster_id: bytes) -> None:

@@ -160,8 +160,7 @@ class Gateway:
             self.load.update_heartbeat_policy()
             self._health_timer.start()
             self._load_timer.start()
-        create_proxy = getattr(connection, "create_proxy", None)
-        session = create_proxy(self) if create_proxy else Session(self._runtime, connection, self)
+        session = Session(self._runtime, connection, self)
         self.handle_transition(session, State.CLOSED)
         return session
 
