@@ -140,6 +140,7 @@ Models wrote every review here; none is an expert audit.
 - [A stronger simulated adversary](decisions/stronger-adversary.md)
 - [A surge at the leader](decisions/surge-at-the-leader.md)
 - [Goodput at five times capacity](decisions/surge-goodput.md)
+- [Admission at the limit, and the retry storm](decisions/admission-at-the-limit.md)
 - [Suspended machines](decisions/suspended-machines.md)
 - [Claiming tickets before a roster](decisions/ticket-claims.md)
 - [Time by ticks](decisions/ticks.md)

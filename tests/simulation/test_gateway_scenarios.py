@@ -1,6 +1,6 @@
 """A gateway's early connections, queue, availability and distrust of its peers."""
 
-from math import inf
+from math import ceil, inf
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +18,8 @@ from ruvera.protocol.device import Device
 from ruvera.protocol.digests import compute_join_id
 from ruvera.protocol.frames import Period, RefusalReason, WaitReason
 from ruvera.serialization import encode
+from ruvera.server.admission import AdmissionControl
+from ruvera.server.client_hello import ClientKind
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import (
     finish_election,
@@ -289,6 +291,24 @@ def test_connections_are_limited_to_the_service_rate_only_behind_a_long_queue(
     assert 10 < gateway.get_max_connection_rate() < 20
     election.world.run_for(15)
     assert gateway.get_max_connection_rate() == inf
+
+
+def test_refused_devices_raise_the_connection_limit_until_their_retries_end(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    disable_balancing(election)
+    host = election.world.hosts[1]
+    control = AdmissionControl(host.runtime, host.program.gateway, 0, get_busy_time_s=lambda: 0.0)
+    for voter_index in range(100):
+        RawDevice(election, 1, election.create_hello(voter_index))
+    waiting_count = 1000
+    for _ in range(300):
+        election.world.run_for(0.1)
+        for _ in range(ceil(waiting_count / 40)):  # Each device retries every 4 s.
+            waiting_count -= control.admit_client(ClientKind.DEVICE, lambda: 0.0)
+    # MIN_CONNECTION_RATE alone accepts 150 devices in these 30 s.
+    assert 100 < waiting_count < 250
+    election.world.run_for(cast_scheduler.REFUSAL_WINDOW_S + 0.1)
+    assert host.program.gateway.get_max_connection_rate() == cast_scheduler.MIN_CONNECTION_RATE
 
 
 def test_one_voter_cannot_fill_the_queue(election, monkeypatch):

@@ -95,7 +95,11 @@ class AdmissionControl:
     def admit_client(self, kind: ClientKind, get_delay_s: Callable[[], float]) -> bool:
         """Take the tokens for a client that connected `get_delay_s()` ago, and return success."""
         is_replaying = self._gateway.should_prioritize_replay
-        if self._throttle_tokens[kind] <= 0 or (is_replaying and self._handshake_tokens < 1):
+        if self._throttle_tokens[kind] <= 0:
+            if kind is ClientKind.DEVICE:
+                self._gateway.record_refusal()
+            return False
+        if is_replaying and self._handshake_tokens < 1:
             return False
         # A reader tries each server only once, so its connection is never stale.
         if kind is ClientKind.DEVICE and get_delay_s() > MAX_ACCEPT_DELAY_S:

@@ -10,7 +10,7 @@ const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
 const IMMEDIATE_RETRY_COUNT = 3;
 const INITIAL_BACKOFF_MS = 500;
-// `MAX_BACKOFF_S` of `ruvera.protocol.frames`, from which the last lobby derives its quiet period.
+// `MAX_BACKOFF_S` of `ruvera.protocol.frames`.
 export const MAX_BACKOFF_MS = 5000;
 const RETRY_AFTER_JITTER = 0.2;
 

@@ -24,6 +24,7 @@ from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.join_verifier import verify_join
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
+from ruvera.node.lobby.traffic import RateMeter
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.serialization import encode
@@ -37,6 +38,9 @@ MAX_ADMISSIONS_PER_ITERATION = 8
 MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
 # Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
 CONNECTIONS_PER_ADMISSION = 1.5
+# A refused device retries every few seconds, and four refusals can cost as much as accepting it.
+CONNECTIONS_PER_REFUSAL = 0.25
+REFUSAL_WINDOW_S = 2 * PEER_TIMEOUT_S
 MIN_CONNECTION_RATE = 5.0
 # A shorter wait is a burst.
 MIN_BACKLOG_WAIT_S = 2 * PEER_TIMEOUT_S
@@ -56,6 +60,7 @@ class CastScheduler:
         load: LoadControl,
     ) -> None:
         self.evicted_count = 0
+        self.refusals = RateMeter(context.runtime, REFUSAL_WINDOW_S)
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
@@ -77,15 +82,17 @@ class CastScheduler:
     def get_max_connection_rate(self) -> float:
         """Return how many new connections a second leave the CPU to the admitted casts.
 
-        Once the queue can replace every admitted cast, a connection only lengthens it.
-        See journal/decisions/surge-goodput.md.
+        Once the queue can replace every admitted cast, a connection only lengthens it. But a queued
+        device costs almost nothing, while the retries of refused ones can take the whole core.
+        See journal/decisions/surge-goodput.md and admission-at-the-limit.md.
         """
         if self._load.is_shedding_voters() and self._placement.is_surging():
             return MIN_CONNECTION_RATE
         if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
             return inf
         rate = self._queue.estimate_rate(self._runtime.get_monotonic_s())
-        return max(CONNECTIONS_PER_ADMISSION * rate if rate < inf else 0.0, MIN_CONNECTION_RATE)
+        rate = max(CONNECTIONS_PER_ADMISSION * rate if rate < inf else 0.0, MIN_CONNECTION_RATE)
+        return rate + CONNECTIONS_PER_REFUSAL * self.refusals.get_rate()
 
     def handle_cast(self, cast: Cast) -> None:
         """Answer, admit, queue or redirect the authenticated `cast`, or raise its refusal."""

@@ -149,6 +149,10 @@ class Gateway:
         """Return how many new device connections a second this gateway can afford."""
         return self._scheduler.get_max_connection_rate()
 
+    def record_refusal(self) -> None:
+        """Record that a device's connection exceeded `get_max_connection_rate`."""
+        self._scheduler.refusals.record_event()
+
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
