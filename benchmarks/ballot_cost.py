@@ -83,7 +83,11 @@ class MeasuredCluster:
         coordinate = partial(call, "coordinator")
         deals = coordinate(DealCollector, manifest, nonce, joins)
         roster = coordinate(
-            build_roster, electorate, nonce, deals.headers, sign_reserve(ledger.election)
+            build_roster,
+            electorate,
+            nonce,
+            deals.headers,
+            sign_reserve(ledger.election, deals.headers),
         )
         for position, device in members.items():
             coordinate(deals.add_deal, position, self._deliver_frame(device, roster))

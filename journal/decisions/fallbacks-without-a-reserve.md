@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | Honest servers: a recovery drops the reserve, and 11 connected devices repeat their fallbacks | 0 of 11 counted | Fixed: 11 of 11 |
 | A malicious gateway requests only fallbacks (K294) | 0 of 12 counted | Fixed by [the reserve proof](#the-reserve-proof): 12 of 12 |
+| The same after the reserve was spent | 0 of 21 counted | Fixed by [a proof for each join](#a-proof-for-each-join): 21 of 21 |
 
 The first guess was that both have one cause, and so one fix. In the first case the device is connected and the ledger lacks its deposit.
 In the second the ledger has the deposit, the member has left, and the gateway does not cooperate.
@@ -53,6 +54,8 @@ No option counts a member whose gateway discards the deposit and who leaves with
 
 ## The reserve proof
 
+This section describes the first version, which one proof served for the whole election.
+
 No rule of secrecy depends on the proof, so one honest signer suffices, and it need not be a ledger entry. Each server signs a constant once its committed state has ten pending exclusive deposits, and exchanges that with the next `2f + 1` servers, or after a second with all.
 Any `f + 1` signatures are the proof. It is a field of the roster and of the request for a fallback, so no frame, round trip or state of a cast is added.
 
@@ -76,25 +79,47 @@ A server verifies nothing for a cast. Without a retry, it sends about `4f` state
 The model's `gateway_phase.py` lets malicious servers be every member's first gateway, and stalls all clusters. It counts everyone in 20,000 seeds, with 23,176 fallbacks.
 Its four mutants fail within 16 seeds: a deal or a fallback without the proof, a proof of `f` servers, and a signature at nine deposits.
 
-**What stays.** The proof does not expire, since a device knows neither the ledger's last recovery nor, reliably, the time. After a reserve was spent, dropped or voided, a malicious gateway can again get fallbacks.
-The first two need a forecast of 1,000 further voters or a recovery. The third needs one accomplice among the first ten depositors, and no further member on an honest gateway.
+## A proof for each join
 
-## Why the proof still does not expire
-
-`test_fallback_requests.py` has the boundary. After a spent reserve, twelve members use a malicious gateway. With ten others on honest gateways, all 22 are counted. With nine, none of the 21 is, which is a strict expected failure.
+**Problem.** That proof did not expire, since a device knows neither the ledger's last recovery nor, reliably, the time. After a reserve was spent, dropped or voided, a malicious gateway could again get fallbacks.
+With twelve members on that gateway and nine on honest ones, none of the 21 was counted.
 
 **No later rule can count them.** The gateway can make each device deal in a roster that no ledger has. Servers that collude can then release that cluster's sum, and no trustee can tell whether they did.
 A set that counted such a ballot toward its ten could differ from that sum by one ballot. So only the device can prevent the loss, before its deal or its fallback.
 
 **The device cannot decide that from old signatures.** Whatever an honest gateway sends while the reserve exists, a malicious one can replay after it has ended. The device needs a clock, or a signature that is newer than its join.
 
-| Option | Why not |
+| Option | Assessment |
 | --- | --- |
 | The proof expires by the device's clock | A fast clock would refuse honest rosters, and delay 19 clustermates. A slow one keeps the bug, and so does every device until the expiry, since a recovery or a void cannot wait for it. |
 | The reserve is never spent before the grace ends | It covers neither recoveries nor voids. In slow traffic, each receipt would wait for 22 deposits instead of 10. |
 | The ledger skips the fallback of an unexposed voter while the reserve is short | A device that has dealt cannot upgrade, so its member is still not counted. It also loses honest fallbacks after a recovery. |
-| The roster has the `f + 1` attestations of its joins, and a request for a fallback `f + 1` signatures of its join | **This would fix it**, since attesters already test the reserve. Each roster would wait for a round trip that now overlaps the deals. Each fallback would need one just when servers are slow, or become exclusive. |
+| The device deals at once, and needs the proof only to confirm | A quorum of the others can certify a set with its ballot. |
+| The proof covers a nonce of `Open`, and is collected while the member reads | Nothing would wait for it. But a cast without `Open` needs the next option too, and an open page would have to renew its proof. |
+| The roster has the attestations of the opening | No further message, but a second kind of proof for fallbacks, and an amendment changes what they cover. |
+| **`f + 1` servers sign the voter indexes and keys of the joins** | Chosen: one exchange for rosters and fallbacks. |
 
-The last option changes the critical path of every cast, in both devices, the coordinator and its takeover. It was neither built nor measured, so **K294 is an open bug, and no permanent limit**.
-It adds to a limit that honest servers have too: after the reserve has ended, ten further members must vote. With a malicious gateway, they must use another one.
-The simulation excuses exactly that, as `stale_reserve_proof`. Before, any spent reserve excused every depositor, however many members followed.
+**Wrong guess.** We had rejected this for its round trip. But the signers are the nearest servers, so from two servers in a region on, it takes about 2 ms.
+A gateway starts 0.6 s before its request, and only for a cast that has not dealt by then. One server more than needed is asked.
+
+| Measurement | Before | After |
+| --- | --- | --- |
+| Virtual time, 8 servers at 40,000 a minute, 2,137 devices, one run: receipt p50 / p90 / p99, s | 0.992 / 1.35 / 1.78 | 0.995 / 1.35 / 1.81 |
+| 12 servers on two saturated cores, 30 casts a second, three seeds: p50, s | 7.5; 11.6; 10.8 | 11.3; 8.8; 10.4 |
+| The same: server CPU for a ballot, ms | 50; 57; 55 | 54; 55; 53 |
+| The same: peer share | 0.97; 0.93; 0.96 | 0.90; 0.94; 0.90 |
+| `standing_targets`, rush: counted, and `stay_p99_s` | 2.68 to 2.79 s with other seeds | 1,822 of 1,822; 2.76 s |
+| `standing_targets`, 1,400 a minute | | 1,277 of 1,277; 2.34 s |
+
+**The costs.** With one server in a region, each roster waits for a round trip to the next region. A busy gateway's early request no longer shares the packet of its first heartbeat.
+A cast whose proof is 0.4 s late deposits exclusively, and so leaves the peer clusters, which explains the lower peer share on saturated cores. 200 servers were not measured.
+
+Two fault tests failed on the first version:
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Nine servers whose followers reach only the leader | A probe needs over a second to find a broken link, so 17 casts deposited exclusively. | The third attempt goes through another server at once. |
+| A backlog adds nothing to what the leader sends | The leader was a signer of the gateway's batches. | Gateways do not ask it. |
+
+**What stays.** A server signs for up to 5 s after its last contact with a leader, and a proof stays valid for its own join. So a member who casts before the reserve ends, or within those seconds, may still make a fallback.
+The simulation no longer excuses a loss after ten later members, whatever their gateways.

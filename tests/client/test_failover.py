@@ -475,7 +475,9 @@ def test_deal_that_is_not_stored_is_never_sent_and_the_deposit_is_a_fallback(gat
         if isinstance(frame, frames.Hello) and frame.deposit_kind is None:
             headers = [frame.join.header, *(voter.join.header for voter in clustermates)]
             election = gateways.ledger.election
-            return build_roster(election.electorate, bytes(32), headers, sign_reserve(election))
+            return build_roster(
+                election.electorate, bytes(32), headers, sign_reserve(election, headers)
+            )
         return answer_frame(frame)
 
     gateways.answer_frame = answer_hello_with_roster

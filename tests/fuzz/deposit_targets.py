@@ -15,7 +15,7 @@ from ruvera.election import deposit_entries
 from ruvera.election.entries import decode_entry, decode_verdict, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.ledger.machine import ElectionMachine
-from ruvera.node.reserve_prover import ReserveStatement
+from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.node.server_loads import LoadReport
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import (
@@ -28,11 +28,21 @@ from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.evidence import compute_draft_digest, decode_evidence, verify_evidence
 from ruvera.protocol.join import prepare_join, verify_sealed_ballots
-from ruvera.protocol.reserve_proof import compute_reserve_digest, verify_reserve_proof
+from ruvera.protocol.reserve_proof import (
+    JOIN_KEY_SIZE,
+    compute_reserve_digest,
+    pack_join_keys,
+    verify_reserve_proof,
+)
 from ruvera.serialization import Decoder, encode
 from tests.fuzz.mutation import mutate_input
 from tests.simulation.harness.election import SimulatedElection
-from tests.support.clusters import create_open_ledger, create_welcome, sign_reserve, start_voters
+from tests.support.clusters import (
+    create_fallback_request,
+    create_open_ledger,
+    create_welcome,
+    start_voters,
+)
 from tests.support.deposit_ballots import (
     create_set_evidence,
     create_test_deposit,
@@ -135,7 +145,7 @@ def fuzz_deposit_frames(rng: Random) -> Iterator[None]:
     """Give a device mutated requests and proofs. Only a valid reserve proof yields a fallback."""
     ledger = create_open_ledger(7, SMALL_ROLL_SIZE + 1, fault_limit=1, trustee_count=4)
     (voter,) = start_voters(ledger, [0])
-    request, first_state = frames.DepositRequest(False, sign_reserve(ledger.election)), voter.state
+    request, first_state = create_fallback_request(voter), voter.state
     entry = record_test_deposits(ledger, voter.deliver_frame(request))
     welcome = replace(create_welcome(ledger, 0), deposit_entry=entry)
     states = first_state, voter.state
@@ -147,7 +157,8 @@ def fuzz_deposit_frames(rng: Random) -> Iterator[None]:
         with suppress(VerificationError):
             reply = voter.apply_step(voter.load_device().handle_frame(data))
         if isinstance(reply, frames.Deposit) and not reply.public.is_exclusive:
-            verify_reserve_proof(ledger.manifest, frames.decode_server_frame(data).reserve_proof)
+            proof = frames.decode_server_frame(data).reserve_proof
+            verify_reserve_proof(ledger.manifest, pack_join_keys([voter.join.header]), proof)
         yield
 
 
@@ -213,9 +224,10 @@ def fuzz_server_reports(rng: Random) -> Iterator[None]:
     while True:
         with SimulatedElection(rng.getrandbits(32), server_count=5) as election:
             sender, *receivers = election.world.hosts
-            digest = compute_reserve_digest(election.manifest.digest)
+            request = ReserveRequest(bytes(2 * JOIN_KEY_SIZE))
+            digest = compute_reserve_digest(election.manifest.digest, request.join_keys)
             signature = election.configuration.identities[0].signing_key.sign(digest)
-            messages = LoadReport(90, 500, True, True), ReserveStatement(signature, True)
+            messages = LoadReport(90, 500, True, True), request, ReserveStatement(digest, signature)
             election.wait_until(election.fetch_election_key, 30, "election key")
             election.add_devices(40, spread_s=8)
             for _ in range(2000):
@@ -224,8 +236,13 @@ def fuzz_server_reports(rng: Random) -> Iterator[None]:
                 runtime.handle_message(sender.index, message.__struct_config__.tag, data)
                 election.world.run_for(0.005)
                 yield
-            for host in receivers:
-                verify_reserve_proof(election.manifest, host.program.context.reserve.proof)
+            for node in (host.program for host in receivers):
+                proofs = []
+                select_servers = node.placement.select_nearest_servers
+                node.context.reserve.collect_proof(request.join_keys, select_servers, proofs.append)
+                election.world.run_for(2)
+                (proof,) = proofs
+                verify_reserve_proof(election.manifest, request.join_keys, proof)
 
 
 DEPOSIT_TARGETS = {

@@ -35,6 +35,7 @@ class LifecycleServer:
             machine,
             deployment.key_stores[runtime.server_index],
         )
+        liveness = LivenessMonitor(runtime, manifest, self.replica)
         self.context = NodeContext(
             runtime,
             storage,
@@ -43,9 +44,17 @@ class LifecycleServer:
             identity,
             self.replica,
             machine,
-            LivenessMonitor(runtime, manifest, self.replica),
+            liveness,
             ConnectivityMonitor(runtime, manifest, self.replica, machine),
-            ReserveProver(runtime, manifest, machine, identity.signing_key),
+            ReserveProver(
+                runtime,
+                manifest,
+                machine,
+                self.replica,
+                liveness,
+                identity.signing_key,
+                runtime.send,
+            ),
         )
         self.lifecycle = Lifecycle(self.context, deployment.key_stores[runtime.server_index])
         self.clock, self.key_generation = self.lifecycle.clock, self.lifecycle.key_generation

@@ -12,6 +12,7 @@ from ruvera.serialization import encode
 from tests.page.device_vectors import MEMBER_COUNT, Recorder
 from tests.support.clusters import (
     LocalVoter,
+    create_fallback_request,
     create_open_ledger,
     create_unchecked_roster,
     create_welcome,
@@ -27,7 +28,7 @@ def create_ledger():
 
 
 EXCLUSIVE = frames.DepositRequest(True)
-FALLBACK = frames.DepositRequest(False, sign_reserve(create_ledger().election))
+UNPROVEN = frames.DepositRequest(False)
 
 
 def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.Deposited:
@@ -37,27 +38,34 @@ def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.
 
 def record_exclusive_deposit(recorder: Recorder) -> None:
     cluster = recorder.start_cluster()
-    ledger = recorder.ledger
+    ledger, voters = recorder.ledger, recorder.voters
+    fallback = create_fallback_request(voters[1], voters[0])
     recorder.add_valid("exclusive request", EXCLUSIVE)
-    recorder.add_valid("fallback request", FALLBACK)
-    recorder.add_valid("fallback request without a reserve", frames.DepositRequest(False))
+    recorder.add_valid("fallback request", fallback)
+    recorder.add_valid("fallback request without a reserve", UNPROVEN)
     recorder.add_invalid("roster without a reserve", replace(cluster.roster, reserve_proof=b""))
-    for name, reserve_proof in {
-        "one signer": sign_reserve(ledger.election, [0]),
-        "a repeated signer": sign_reserve(ledger.election, [0, 0]),
-        "a wrong signature": FALLBACK.reserve_proof[:-64] + bytes(64),
-    }.items():
-        for frame in (FALLBACK, cluster.roster):
+    recorder.add_invalid("fallback request for another join", create_fallback_request(voters[1]))
+    recorder.add_invalid("truncated join keys", replace(fallback, join_keys=fallback.join_keys[1:]))
+    for frame, headers in [
+        (fallback, [voters[1].join.header, voters[0].join.header]),
+        (cluster.roster, cluster.deals.headers),
+    ]:
+        for name, reserve_proof in {
+            "one signer": sign_reserve(ledger.election, headers, [0]),
+            "a repeated signer": sign_reserve(ledger.election, headers, [0, 0]),
+            "a wrong signature": frame.reserve_proof[:-64] + bytes(64),
+            "other joins": sign_reserve(ledger.election, headers[1:]),
+        }.items():
             description = f"{type(frame).__name__} whose reserve proof has {name}"
             recorder.add_invalid(description, replace(frame, reserve_proof=reserve_proof))
     recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
-    recorder.add_valid("roster after a fallback", FALLBACK, cluster.roster)
-    recorder.add_valid("upgraded fallback", FALLBACK, EXCLUSIVE)
-    recorder.add_valid("roster after an upgrade", FALLBACK, EXCLUSIVE, cluster.roster)
+    recorder.add_valid("roster after a fallback", fallback, cluster.roster)
+    recorder.add_valid("upgraded fallback", fallback, EXCLUSIVE)
+    recorder.add_valid("roster after an upgrade", fallback, EXCLUSIVE, cluster.roster)
     recorder.add_valid("heartbeat for a set", frames.Waiting(5000, False, frames.WaitReason.SET))
     proof = prove_deposit(recorder, EXCLUSIVE)
-    recorder.add_valid("repeated request", FALLBACK)
-    recorder.add_valid("request of another choice", FALLBACK, choice=1)
+    recorder.add_valid("repeated request", fallback)
+    recorder.add_valid("request of another choice", fallback, choice=1)
     recorder.add_valid("one proof after a restart", proof)
     recorder.add_valid("two proofs after a restart", proof, proof)
     recorder.add_valid("two proofs after another choice", proof, proof, choice=1)
@@ -100,7 +108,7 @@ def record_recovery(recorder: Recorder) -> None:
 
 def record_upgrade(recorder: Recorder) -> None:
     cluster = recorder.start_cluster()
-    proof = prove_deposit(recorder, FALLBACK)
+    proof = prove_deposit(recorder, create_fallback_request(recorder.voters[0]))
     recorder.add_valid("upgrade after a restart", EXCLUSIVE)
     recorder.add_valid("one proof of the fallback after its upgrade", EXCLUSIVE, proof)
     cluster.collect_deals()
@@ -115,10 +123,10 @@ def record_seated_deposits(recorder: Recorder) -> None:
         cluster.collect_deals()
         if name == "own":
             recorder.add_valid("seated request", EXCLUSIVE, choice=0)
-            recorder.add_valid("seated request without a choice", FALLBACK)
+            recorder.add_valid("seated request without a choice", UNPROVEN)
         cluster_id = cluster.cluster_id if name == "own" else None
         recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster_id)
-        proof = prove_deposit(recorder, FALLBACK)
+        proof = prove_deposit(recorder, UNPROVEN)
         recorder.add_valid(f"proof with {name} cluster", proof, proof)
 
 
@@ -135,7 +143,7 @@ def record_exposed_deposit(recorder: Recorder) -> None:
     recorder.add_valid("roster of an exposed device", create_unchecked_roster(recorder.voters))
     recorder.start_cluster()
     recorder.ledger.count_ballots(range(10))
-    recorder.add_invalid("skipped deposit", prove_deposit(recorder, FALLBACK))
+    recorder.add_invalid("skipped deposit", prove_deposit(recorder, UNPROVEN))
 
 
 def generate_deposit_vectors() -> dict:
@@ -155,7 +163,7 @@ def generate_deposit_vectors() -> dict:
         "trusteeExchangeKeys": [
             encode_scalars([item.exchange_key]) for item in election.trustee_identities
         ],
-        "reserveProof": FALLBACK.reserve_proof,
+        "serverSeeds": [item.signing_key.seed for item in election.identities],
         "deposit": encode(deposit),
         "digest": compute_deposit_digest(manifest.digest, deposit.public),
         "shares": [encode_scalars(open_test_share(election, key, deposit, i)) for i in indexes],

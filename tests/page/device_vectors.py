@@ -236,7 +236,8 @@ def record_rosters(recorder: Recorder) -> None:
     roster = recorder.start_cluster().roster
     *others, last = roster.members
     recorder.add_valid("roster", roster)
-    recorder.add_valid("roster in descending order", replace(roster, members=roster.members[::-1]))
+    reversed_roster = replace_members(recorder.ledger, roster, roster.members[::-1])
+    recorder.add_valid("roster in descending order", reversed_roster)
     invented_key = SigningKey(bytes(32))
     invented_header = sign_header(recorder.ledger.manifest, last.header, invented_key)
     invented_member = frames.RosterMember(invented_header, invented_key.public_key)
@@ -267,7 +268,8 @@ def record_complete_round(recorder: Recorder) -> None:
     keys = cluster.deals.cluster.keys
     other_keys = replace(keys, roster_digest=bytes(32))
     recorder.add_invalid("decline before the deal", frames.DeclineRequest(other_keys))
-    reserve_proof = sign_reserve(recorder.ledger.election, [0, 1])  # Also valid with f = 1.
+    # Also valid with f = 1.
+    reserve_proof = sign_reserve(recorder.ledger.election, cluster.deals.headers, [0, 1])
     roster = replace(cluster.roster, reserve_proof=reserve_proof)
     recorder.add_valid("roster of the counted cluster", roster)
     cluster.collect_deals()

@@ -10,11 +10,13 @@ from ruvera.protocol.deposit import verify_deposit
 from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
+from ruvera.protocol.reserve_proof import pack_join_keys
 from ruvera.serialization import encode
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
     assert_frame_refused,
+    create_fallback_request,
     create_open_ledger,
     create_unchecked_roster,
     create_welcome,
@@ -29,7 +31,6 @@ def create_ledger():
 
 
 EXCLUSIVE = frames.DepositRequest(True)
-FALLBACK = frames.DepositRequest(False, sign_reserve(create_ledger().election))
 
 
 @pytest.fixture
@@ -69,23 +70,23 @@ def get_deposit_kind(voter):
 @pytest.mark.parametrize(("roll_size", "is_exclusive"), [(21, True), (22, False)])
 def test_member_of_a_small_roll_ignores_a_request_for_a_fallback(roll_size, is_exclusive):
     (voter,) = start_voters(create_open_ledger(7, roll_size, fault_limit=1, trustee_count=4), [0])
-    request = frames.DepositRequest(False, sign_reserve(voter.ledger.election))
+    request = create_fallback_request(voter)
     assert voter.deliver_frame(request).public.is_exclusive == is_exclusive
 
 
 def test_deposit_is_valid_and_only_repeated_unchanged_across_restarts(ledger, voter):
     assert get_deposit_kind(voter) is None
-    deposit = voter.deliver_frame(FALLBACK)
+    deposit = voter.deliver_frame(create_fallback_request(voter))
     voter_key = ledger.election.roll.get_public_key(0)
     verify_deposit(ledger.manifest, ledger.state.election_key, deposit, voter_key)
     assert (deposit.public.join, deposit.public.is_exclusive) == (voter.join, False)
     assert get_deposit_kind(voter) is frames.DepositKind.FALLBACK
     voter.cast_ballot(0)
-    assert voter.deliver_frame(FALLBACK) == deposit
+    assert voter.deliver_frame(create_fallback_request(voter)) == deposit
 
 
 def test_upgrade_changes_only_the_kind_and_prevents_a_deal(ledger, cluster, voter):
-    first = voter.deliver_frame(FALLBACK).public
+    first = voter.deliver_frame(create_fallback_request(voter)).public
     deposit = voter.deliver_frame(EXCLUSIVE)
     voter_key, second = ledger.election.roll.get_public_key(0), deposit.public
     verify_deposit(ledger.manifest, ledger.state.election_key, deposit, voter_key)
@@ -95,17 +96,21 @@ def test_upgrade_changes_only_the_kind_and_prevents_a_deal(ledger, cluster, vote
     with pytest.raises(VerificationError):
         verify_deposit(ledger.manifest, ledger.state.election_key, forged, voter_key)
     assert voter.deliver_frame(cluster.roster) is None
-    assert voter.deliver_frame(EXCLUSIVE) == voter.deliver_frame(FALLBACK) == deposit
+    assert (
+        voter.deliver_frame(EXCLUSIVE)
+        == voter.deliver_frame(create_fallback_request(voter))
+        == deposit
+    )
 
 
 def test_proof_of_an_upgrade_names_no_earlier_ballot(voter):
-    voter.deliver_frame(FALLBACK)
+    voter.deliver_frame(create_fallback_request(voter))
     device, _ = deposit_and_prove(voter)
     assert device.deposit_proof.is_sole_ballot
 
 
 def test_device_that_has_dealt_keeps_its_fallback(cluster, voter):
-    deposit = voter.deliver_frame(FALLBACK)
+    deposit = voter.deliver_frame(create_fallback_request(voter))
     cluster.collect_deals()
     assert voter.deliver_frame(EXCLUSIVE) == deposit
     cluster.abort_cluster()
@@ -113,7 +118,7 @@ def test_device_that_has_dealt_keeps_its_fallback(cluster, voter):
 
 
 def test_fallback_of_an_earlier_join_is_not_upgraded(cluster, voter):
-    deposit = voter.deliver_frame(FALLBACK)
+    deposit = voter.deliver_frame(create_fallback_request(voter))
     cluster.collect_deals()
     cluster.abort_cluster(cluster.collect_dissolves())
     assert voter.deliver_frame(EXCLUSIVE) == deposit
@@ -134,9 +139,29 @@ def test_request_for_a_fallback_without_a_proof_yields_an_exclusive_deposit(vote
 
 @pytest.mark.parametrize("signers", [[0], [0, 0]])
 def test_reserve_proof_needs_more_than_f_distinct_servers(ledger, cluster, voter, signers):
-    proof = sign_reserve(ledger.election, signers)
-    for frame in (FALLBACK, cluster.roster):
+    for frame, headers in [
+        (create_fallback_request(voter), [voter.join.header]),
+        (cluster.roster, cluster.deals.headers),
+    ]:
+        proof = sign_reserve(ledger.election, headers, signers)
         assert_frame_refused(voter, replace(frame, reserve_proof=proof), "reserve is not proven")
+    assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
+
+
+def test_reserve_proof_of_earlier_joins_is_refused(ledger, cluster, voter):
+    """K294: a gateway could replay the proof after its reserve had ended."""
+    earlier_cluster = ScriptedCluster(start_voters(ledger, range(10, 20)))
+    request = create_fallback_request(earlier_cluster.members[1])
+    header = replace(voter.join.header, signing_key=bytes(32))
+    for frame in [
+        request,
+        replace(request, join_keys=pack_join_keys([voter.join.header])),
+        frames.DepositRequest(
+            False, sign_reserve(ledger.election, [header]), pack_join_keys([header])
+        ),
+        replace(cluster.roster, reserve_proof=earlier_cluster.roster.reserve_proof),
+    ]:
+        assert_frame_refused(voter, frame, "reserve is not proven")
     assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
 
 
@@ -155,7 +180,7 @@ def test_exclusive_device_never_deals_even_in_a_later_cast(cluster, voter):
 
 
 def test_deal_after_a_fallback_has_other_coefficients(cluster, voter):
-    commitment = voter.deliver_frame(FALLBACK).public.commitments
+    commitment = voter.deliver_frame(create_fallback_request(voter)).public.commitments
     assert commitment not in voter.deliver_frame(cluster.roster).commitments
 
 
@@ -237,11 +262,11 @@ def test_exclusive_proof_erases_the_choice_and_the_deposit_stays_repeatable(vote
     assert state.encrypted_choice == state.attempt.encrypted_secrets == b""
     voter.apply_step(voter.load_device().replace_join())
     voter.cast_ballot(None)
-    assert voter.deliver_frame(FALLBACK) == state.deposit
+    assert voter.deliver_frame(create_fallback_request(voter)) == state.deposit
 
 
 def test_fallback_proof_keeps_what_a_seat_needs(cluster, voter):
-    deposit_and_prove(voter, FALLBACK)
+    deposit_and_prove(voter, create_fallback_request(voter))
     assert isinstance(voter.deliver_frame(cluster.roster), frames.Deal)
 
 
@@ -298,7 +323,7 @@ def test_withdrawn_proof_returns_only_with_an_honest_server(ledger, voter):
 
 def test_proof_survives_a_queue_and_the_heartbeats_after_its_repetition(ledger, voter):
     device = voter.load_device()
-    deposit = voter.apply_step(device.handle_frame(encode(FALLBACK)))
+    deposit = voter.apply_step(device.handle_frame(encode(create_fallback_request(voter))))
     proof = frames.Deposited(record_test_deposits(ledger, deposit))
     device.handle_frame(encode(proof))
     device.build_hello(0)

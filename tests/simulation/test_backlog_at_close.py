@@ -156,4 +156,7 @@ def test_busy_gateway_requests_the_deposit_as_it_queues_a_cast(election, monkeyp
     set_loads(election, {0: 1.0})
     limit_capacity(election, monkeypatch, voters_per_s=0)
     device = RawDevice(election, 0, election.create_hello(100))
-    assert [type(frame) for frame in device.received] == [frames.DepositRequest, frames.Waiting]
+    election.world.run_for(0.3)  # The reserve's proof takes one round trip between servers.
+    expected_types = [frames.Waiting, frames.DepositRequest, frames.Waiting]
+    assert [type(frame) for frame in device.received] == expected_types
+    assert device.received[1].reserve_proof

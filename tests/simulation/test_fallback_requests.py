@@ -4,22 +4,18 @@ from collections import Counter
 
 import pytest
 
-from ruvera.errors import VerificationError
+from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.node.gateway.cast_deposit import CastDeposit
-from ruvera.node.reserve_prover import ReserveStatement
-from ruvera.protocol.reserve_proof import verify_reserve_proof
+from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
+from ruvera.node.routing import Envelope
+from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from tests.simulation.harness import election as election_module
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.observers import record_messages
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import classify_voters
-from tests.support.clusters import sign_reserve
 
 VOTER_COUNT = 12
-
-
-class UncountedDepositsError(Exception):
-    """The result lacks the ballots of members who had the proof of a deposit."""
 
 
 def corrupt_gateway(election, monkeypatch):
@@ -73,53 +69,66 @@ def test_ten_members_on_honest_gateways_replace_a_spent_reserve(monkeypatch):
         assert vote_after_a_spent_reserve(election, monkeypatch, 10) == {"counted": 32}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UncountedDepositsError, reason="K294: a reserve proof does not expire"
-)
 def test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve(monkeypatch):
+    """K294: none of the 21 later members was counted."""
     with StandingElection(0, 5) as election:
         election.wait_until_open()
-        outcomes = vote_after_a_spent_reserve(election, monkeypatch, 9)
-        if outcomes == {"counted": 10, "stale_reserve_proof": 21}:
-            raise UncountedDepositsError
-        assert outcomes == {"counted": 31}
+        assert vote_after_a_spent_reserve(election, monkeypatch, 9) == {"counted": 31}
 
 
-def list_proofs(election):
-    return [node.context.reserve.proof for node in election.list_honest_nodes()]
+def collect_proofs(election, voter_index=1000):
+    """Let each server collect a proof for a join of `voter_index`, and return how many got one."""
+    join_keys, proofs = pack_join_keys([election.create_hello(voter_index).join.header]), []
+    for node in election.list_honest_nodes():
+        select_servers = node.placement.select_nearest_servers
+        node.context.reserve.collect_proof(join_keys, select_servers, proofs.append)
+    election.world.run_for(3)
+    for proof in proofs:
+        verify_reserve_proof(election.manifest, join_keys, proof)
+    return len(proofs)
 
 
-def test_no_server_signs_before_ten_deposits_are_exclusive(standing_election):
+def test_servers_sign_only_while_ten_deposits_are_exclusive(standing_election):
     election = standing_election
     statements = record_messages(election, ReserveStatement)
     election.wait_for_devices(election.add_leaving_devices(9))
-    assert not statements and not any(list_proofs(election))
+    assert collect_proofs(election) == 0 and not statements
     election.wait_for_devices(election.add_leaving_devices(1))
-    for proof in list_proofs(election):
-        verify_reserve_proof(election.manifest, proof)
+    assert collect_proofs(election) == 5
+    election.wait_until(lambda: election.get_state().ballot_count == 10, 30, "set")
     statements.clear()
-    election.world.run_for(10)
+    assert collect_proofs(election) == 0 and not statements
+
+
+def test_servers_sign_without_a_reserve_for_a_voter_who_has_deposited(standing_election):
+    election = standing_election
+    (device,) = election.add_leaving_devices(1)
+    election.wait_for_devices([device])
+    assert collect_proofs(election, device.row.voter_index) == 5
+
+
+def test_server_without_a_recent_ledger_does_not_sign(election):
+    statements = record_messages(election, ReserveStatement)
+    for index in range(2, 5):
+        election.crash_server(index)
+    election.world.run_for(MAX_CONTACT_GAP_S + 5)
+    request = ReserveRequest(pack_join_keys([election.create_hello(0).join.header]))
+    for index in range(2):
+        election.world.hosts[index].runtime.send(1 - index, request)
+    election.world.run_for(1)
     assert not statements
 
 
-def test_restarted_servers_prove_the_reserve_despite_lost_statements(election):
-    resume_s = election.world.now_s + 20
-    record_messages(election, ReserveStatement, lambda _: election.world.now_s < resume_s)
-    for host in election.world.hosts:
-        election.crash_server(host.index)
-        host.start()
-    election.world.run_for(19)
-    assert not any(list_proofs(election))
-    election.world.run_for(3)
-    assert all(list_proofs(election))
+def test_roster_gets_its_proof_despite_lost_statements(election):
+    statements = record_messages(election, ReserveStatement, lambda _: len(statements) <= 3)
     wait_for_receipts(election, election.add_devices(20, rtt_ms=70), timeout_s=5)
+    assert len(statements) > 3
 
 
-def test_server_without_a_proof_adopts_only_a_valid_one(standing_election):
-    election = standing_election
-    reserve = election.world.hosts[0].program.context.reserve
-    with pytest.raises(VerificationError):
-        reserve.adopt_proof(sign_reserve(election.configuration, [1]))
-    assert not reserve.proof
-    reserve.adopt_proof(proof := sign_reserve(election.configuration))
-    assert reserve.proof == proof
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_member_deposits_within_three_seconds_with_or_without_a_proof(election, is_lost):
+    record_messages(election, ReserveStatement | Envelope, lambda _: is_lost)
+    (device,) = election.add_devices(1, rtt_ms=70.0, reading_s=5)
+    election.wait_until(lambda: device.deposit_s, 20, "deposit")
+    assert device.deposit_s - device.row.arrival_s < 3
+    assert election.get_state().deposits.get_deposit(device.row.voter_index).is_exclusive == is_lost

@@ -8,6 +8,7 @@ from ruvera.protocol.frames import Roster
 from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import Decoder, encode
 from tests.simulation.harness.scenarios import add_waiting_voters
+from tests.support.clusters import sign_reserve
 
 
 @pytest.mark.parametrize("fault", ["empty", "forged"])
@@ -15,7 +16,9 @@ def test_copy_with_an_invalid_reserve_proof_does_not_displace_the_roster(electio
     headers = [ticket.join.header for ticket in add_waiting_voters(election, 12)]
     hosts, nonce = election.world.hosts, bytes(32)
     context, cache = hosts[0].program.context, hosts[0].program.coordinator._rosters
-    roster = build_roster(context.electorate, nonce, headers, context.reserve.proof)
+    roster = build_roster(
+        context.electorate, nonce, headers, sign_reserve(election.configuration, headers)
+    )
     cluster_id = derive_cluster(election.manifest, nonce, headers).cluster_id
     invalid_proof = b"" if fault == "empty" else roster.reserve_proof[:-64] + bytes(64)
     copies = []

@@ -7,6 +7,7 @@ from ruvera.protocol.roster import build_roster, derive_cluster
 from ruvera.serialization import encode
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.observers import list_roster_sizes, record_frames, record_messages
+from tests.support.clusters import sign_reserve
 
 
 def test_one_server_gets_at_most_one_decline_from_a_device(election):
@@ -20,7 +21,9 @@ def test_one_server_gets_at_most_one_decline_from_a_device(election):
     join_ids = tuple(ticket.join_id for ticket in tickets)
     for _ in range(5):
         context, nonce = host.program.context, election.rng.randbytes(32)
-        roster = build_roster(context.electorate, nonce, headers, context.reserve.proof)
+        roster = build_roster(
+            context.electorate, nonce, headers, sign_reserve(election.configuration, headers)
+        )
         cluster_id = derive_cluster(election.manifest, roster.nonce, headers).cluster_id
         host.runtime.broadcast(range(5), ForwardRequest(cluster_id, join_ids, encode(roster), True))
     election.world.run_for(1)

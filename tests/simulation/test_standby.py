@@ -191,17 +191,19 @@ def test_confirmation_that_reaches_the_successor_late_costs_no_ballot(election, 
     assert election.list_exposed_voters() == []
 
 
-@pytest.mark.parametrize("field", ["nonce", "tickets", "encoding"])
+@pytest.mark.parametrize("field", ["nonce", "tickets", "reserve_proof", "encoding"])
 def test_roster_of_another_cluster_or_with_a_forged_ticket_is_ignored(election, field):
     starts = record_messages(election, StartCluster)
     election.add_devices(20, rtt_ms=500)
     cluster_id, coordinator = wait_for_cluster(election)
-    standby, start = get_standby(election, cluster_id), starts[0][2]
-    assert standby.recover_roster(cluster_id).start == start
+    standby = get_standby(election, cluster_id)
+    start = standby.recover_roster(cluster_id).start
+    assert replace(start, reserve_proof=b"") == starts[0][2]
     tickets = (replace(start.tickets[0], gateway=8), *start.tickets[1:])
     data = {
         "nonce": encode(replace(start, nonce=bytes(32))),
         "tickets": encode(replace(start, tickets=tickets)),
+        "reserve_proof": encode(starts[0][2]),
         "encoding": b"\xc1",
     }[field]
     standby._handle_roster(coordinator, StandbyRoster(cluster_id, data))

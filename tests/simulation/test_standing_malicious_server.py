@@ -140,7 +140,7 @@ def test_lobby_that_stalls_the_first_cluster_leaves_its_voters_countable(electio
     cluster_id = derive_cluster(election.manifest, nonce, headers).cluster_id
     if sends_roster:
         join_ids = tuple(ticket.join_id for ticket in tickets.values())
-        roster = encode(build_roster(context.electorate, nonce, headers, context.reserve.proof))
+        roster = encode(build_roster(context.electorate, nonce, headers, b""))
         broadcast_message(election, lobby, ForwardRequest(cluster_id, join_ids, roster, True))
 
     replies = record_messages(election, JoinsAttested)

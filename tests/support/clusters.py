@@ -22,7 +22,7 @@ from ruvera.protocol.device_step import Step
 from ruvera.protocol.digests import compute_permit_digest
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
-from ruvera.protocol.reserve_proof import compute_reserve_digest
+from ruvera.protocol.reserve_proof import compute_reserve_digest, pack_join_keys
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 from tests.support.amendments import sign_next_amendment
@@ -45,21 +45,33 @@ def create_receipt(ledger: LedgerBuilder, voter_index: int) -> Receipt:
     return Receipt(RECEIPT_VERSION, ledger.manifest.digest, voter_index, entry)
 
 
-def sign_reserve(election: TestElection, signers: Iterable[int] | None = None) -> bytes:
-    """Return the reserve proof of `signers`, by default the first f + 1 servers."""
-    digest = compute_reserve_digest(election.manifest.digest)
+def sign_reserve(
+    election: TestElection,
+    headers: Iterable[frames.JoinHeader],
+    signers: Iterable[int] | None = None,
+) -> bytes:
+    """Return the reserve proof of `headers` by `signers`, by default the first f + 1 servers."""
+    digest = compute_reserve_digest(election.manifest.digest, pack_join_keys(headers))
     return pack_signatures(
         ServerSignature(index, election.identities[index].signing_key.sign(digest))
         for index in (range(election.manifest.fault_limit + 1) if signers is None else signers)
     )
 
 
+def create_fallback_request(*voters: "LocalVoter") -> frames.DepositRequest:
+    """Return a request for a fallback, with a reserve proof of the latest joins of `voters`."""
+    headers = [voter.join.header for voter in voters]
+    proof = sign_reserve(voters[0].ledger.election, headers)
+    return frames.DepositRequest(False, proof, pack_join_keys(headers))
+
+
 def replace_members(
     ledger: LedgerBuilder, roster: frames.Roster, members: Sequence[frames.RosterMember]
 ) -> frames.Roster:
-    """Return `roster` with `members` and the genuine multiproof of their voter indexes."""
+    """Return `roster` with `members` and the genuine proofs of their indexes and the reserve."""
     proof = ledger.election.roll.prove_members([member.header.voter_index for member in members])
-    return frames.Roster(roster.nonce, tuple(members), proof, (), roster.reserve_proof)
+    reserve_proof = sign_reserve(ledger.election, [member.header for member in members])
+    return frames.Roster(roster.nonce, tuple(members), proof, (), reserve_proof)
 
 
 class LocalVoter:
@@ -140,7 +152,7 @@ def create_unchecked_roster(voters: Sequence[LocalVoter]) -> frames.Roster:
     ledger = voters[0].ledger
     electorate = Electorate(ledger.election.roll, ledger.state.amendments)
     headers = [voter.join.header for voter in voters]
-    return build_roster(electorate, bytes(32), headers, sign_reserve(ledger.election))
+    return build_roster(electorate, bytes(32), headers, sign_reserve(ledger.election, headers))
 
 
 def assert_frame_refused(voter: LocalVoter, frame: frames.ServerFrame, reason: str) -> None:
@@ -203,7 +215,10 @@ class ScriptedCluster:
         electorate = Electorate(self.ledger.election.roll, self.ledger.state.amendments)
         self.electorate = electorate
         self.roster = build_roster(
-            electorate, nonce, self.deals.headers, sign_reserve(self.ledger.election)
+            electorate,
+            nonce,
+            self.deals.headers,
+            sign_reserve(self.ledger.election, self.deals.headers),
         )
 
     def broadcast_frame(self, frame, receivers: Iterable[int] | None = None) -> dict:

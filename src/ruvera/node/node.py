@@ -48,7 +48,15 @@ class TallyNode:
         liveness = LivenessMonitor(runtime, manifest, replica)
         connectivity = ConnectivityMonitor(runtime, manifest, replica, machine)
         runtime = RoutingRuntime(runtime, manifest, identity.signing_key, replica, liveness)
-        reserve = ReserveProver(runtime, manifest, machine, identity.signing_key)
+        reserve = ReserveProver(
+            runtime,
+            manifest,
+            machine,
+            replica,
+            liveness,
+            identity.signing_key,
+            runtime.send_indirectly,
+        )
         context = NodeContext(
             runtime,
             storage,
@@ -88,7 +96,6 @@ class TallyNode:
         """Replay the ledger, rejoin, and start the timers of every service."""
         self.context.replica.start()
         self.context.liveness.start()
-        self.context.reserve.start()
         self.evidence_repair.start()
         self.erasure_coding.start()
         self.deposits.start()

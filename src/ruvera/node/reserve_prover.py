@@ -1,77 +1,146 @@
-"""Collects the proof of the reserve, once in each process. See `protocol.reserve_proof`."""
+"""Collects and signs the proofs of the reserve. See `protocol.reserve_proof`."""
 
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Annotated
+
+from msgspec import Meta
+
+from ruvera.consensus.context import MAX_CONTACT_GAP_S
+from ruvera.consensus.replica import Replica
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import ServerSignature, pack_signatures, verify_server_signature
-from ruvera.election.deposit_entries import DepositsRecorded
-from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.reserve_proof import compute_reserve_digest, verify_reserve_proof
-from ruvera.runtime import ConditionalTimer, Runtime
-from ruvera.serialization import Record, Signature
+from ruvera.protocol.reserve_proof import JOIN_KEY_SIZE, compute_reserve_digest, list_voter_indexes
+from ruvera.runtime import Runtime
+from ruvera.serialization import Bytes32, Record, Signature
+
+# The first signers are near, and a roster waits for them.
+INITIAL_TIMEOUT_S = PEER_TIMEOUT_S / 8
+# The timeouts double, so a collection ends after about 2 s, before a lobby repeats its roster.
+MAX_ATTEMPT_COUNT = 4
+# Links may be broken after this many attempts, and a probe would take another second.
+DIRECT_ATTEMPT_COUNT = 2
+
+# Returns up to the given number of other servers, without the given ones.
+ServerSelector = Callable[[int, Collection[int]], list[int]]
+
+
+class ReserveRequest(Record, frozen=True, tag="reserve_request"):
+    """Asks for a ReserveStatement. A server whose ledger lacks the reserve does not answer."""
+
+    join_keys: Annotated[bytes, Meta(max_length=MAX_CLUSTER_SIZE * JOIN_KEY_SIZE)]
 
 
 class ReserveStatement(Record, frozen=True, tag="reserve_statement"):
-    """The sender's part of the proof. With `is_request`, the receiver answers with its own."""
+    """The sender's part of the proof with `digest`."""
 
+    digest: Bytes32
     signature: Signature
-    is_request: bool
+
+
+@dataclass(slots=True)
+class _Collection:
+    request: ReserveRequest
+    digest: bytes
+    select_servers: ServerSelector
+    callbacks: list[Callable[[bytes], None]]
+    signatures: dict[int, bytes] = field(default_factory=dict)
+    asked_servers: set[int] = field(default_factory=set)
 
 
 class ReserveProver:
-    """`proof` is empty until f + 1 servers have signed. This one signs only what it committed."""
+    """Signs only by its committed state, and only while that is recent."""
 
     def __init__(
-        self, runtime: Runtime, manifest: Manifest, machine: ElectionMachine, key: SigningKey
+        self,
+        runtime: Runtime,
+        manifest: Manifest,
+        machine: ElectionMachine,
+        replica: Replica,
+        liveness: LivenessMonitor,
+        key: SigningKey,
+        send_indirectly: Callable[[int, Record], None],
     ) -> None:
-        self.proof = b""
         self._runtime = runtime
         self._manifest = manifest
         self._machine = machine
+        self._replica = replica
+        self._liveness = liveness
         self._signing_key = key
-        self._digest = compute_reserve_digest(manifest.digest)
-        self._own_signature = b""
-        self._signatures: dict[int, bytes] = {}
-        self._timer = ConditionalTimer(runtime, PEER_TIMEOUT_S, self._request_proof, self._is_due)
+        self._send_indirectly = send_indirectly
+        self._collections: dict[bytes, _Collection] = {}
+        runtime.subscribe(ReserveRequest, self._handle_request)
         runtime.subscribe(ReserveStatement, self._handle_statement)
-        machine.subscribe(self._handle_deposits, DepositsRecorded)
 
-    def start(self) -> None:
-        """Start the timer, which also covers a reserve in a snapshot."""
-        self._timer.start()
+    def collect_proof(
+        self, join_keys: bytes, select_servers: ServerSelector, on_proof: Callable[[bytes], None]
+    ) -> None:
+        """Call `on_proof` once f + 1 servers have signed `join_keys`, which may be now or never."""
+        digest = compute_reserve_digest(self._manifest.digest, join_keys)
+        if collection := self._collections.get(digest):
+            collection.callbacks.append(on_proof)
+            return
+        collection = _Collection(ReserveRequest(join_keys), digest, select_servers, [on_proof])
+        self._collections[digest] = collection
+        self._request_statements(collection, 0)
 
-    def adopt_proof(self, proof: bytes) -> None:
-        """Take a peer's `proof` unless this server has one, or raise VerificationError."""
-        if not self.proof:
-            verify_reserve_proof(self._manifest, proof)
-            self.proof = proof
+    def _request_statements(self, collection: _Collection, attempt_count: int) -> None:
+        """Ask one server more than are missing, and after each timeout twice as many others."""
+        runtime, digest, signatures = self._runtime, collection.digest, collection.signatures
+        if self._collections.get(digest) is not collection:
+            return
+        if attempt_count == MAX_ATTEMPT_COUNT:
+            del self._collections[digest]
+            return
+        if runtime.server_index not in signatures and self._may_sign(collection.request):
+            self._add_signature(collection, runtime.server_index, self._signing_key.sign(digest))
+        if not (missing_count := self._manifest.fault_limit + 1 - len(signatures)):
+            return
+        if attempt_count >= DIRECT_ATTEMPT_COUNT:
+            for server in collection.select_servers(missing_count + 1, signatures):
+                self._liveness.probe_server(server)
+                self._send_indirectly(server, collection.request)
+        count = (missing_count + 1) << attempt_count
+        servers = collection.select_servers(count, collection.asked_servers)
+        servers += collection.select_servers(count - len(servers), {*signatures, *servers})
+        collection.asked_servers.update(servers)
+        runtime.broadcast(servers, collection.request)
+        timeout_s = self._liveness.loads.extend_timeout_s(INITIAL_TIMEOUT_S * 2**attempt_count)
+        runtime.call_later(
+            timeout_s, partial(self._request_statements, collection, attempt_count + 1)
+        )
 
-    def _is_due(self) -> bool:
-        return not (self.proof and self._own_signature)
+    def _may_sign(self, request: ReserveRequest) -> bool:
+        """Return whether the ledger needs no voter of `request` for its reserve."""
+        state = self._machine.committed
+        if not self._replica.is_ready or self._replica.contact_age_s >= MAX_CONTACT_GAP_S:
+            return False
+        return state.deposits.pending.exclusive_count >= MIN_SET_SIZE or not any(
+            voter >= state.amendments.index_count or state.is_needed_for_reserve(voter)
+            for voter in list_voter_indexes(request.join_keys)
+        )
 
-    def _handle_deposits(self, *_commit: object) -> None:
-        if not self._own_signature:
-            self._request_proof()
-
-    def _request_proof(self) -> None:
-        server_count = receiver_count = self._manifest.server_count
-        if not self._own_signature:
-            if self._machine.committed.deposits.pending.exclusive_count < MIN_SET_SIZE:
-                return
-            self._own_signature = self._signing_key.sign(self._digest)
-            # All servers sign at once, so only a retry goes to all of them.
-            receiver_count = min(server_count, 2 * self._manifest.fault_limit + 2)
-        statement = ReserveStatement(self._own_signature, is_request=not self.proof)
-        indexes = range(self._runtime.server_index, self._runtime.server_index + receiver_count)
-        self._runtime.broadcast((index % server_count for index in indexes), statement)
+    def _handle_request(self, sender: int, request: ReserveRequest) -> None:
+        if self._may_sign(request):
+            digest = compute_reserve_digest(self._manifest.digest, request.join_keys)
+            self._runtime.send(sender, ReserveStatement(digest, self._signing_key.sign(digest)))
 
     def _handle_statement(self, sender: int, statement: ReserveStatement) -> None:
-        if statement.is_request and self._own_signature:
-            self._runtime.send(sender, ReserveStatement(self._own_signature, is_request=False))
-        if self.proof or sender in self._signatures:
-            return
-        verify_server_signature(self._manifest, sender, self._digest, statement.signature)
-        self._signatures[sender] = statement.signature
-        if len(self._signatures) > self._manifest.fault_limit:
-            self.proof = pack_signatures(ServerSignature(*x) for x in self._signatures.items())
+        collection = self._collections.get(statement.digest)
+        if collection is not None and sender not in collection.signatures:
+            verify_server_signature(self._manifest, sender, statement.digest, statement.signature)
+            self._add_signature(collection, sender, statement.signature)
+
+    def _add_signature(self, collection: _Collection, server: int, signature: bytes) -> None:
+        collection.signatures[server] = signature
+        if len(collection.signatures) > self._manifest.fault_limit:
+            del self._collections[collection.digest]
+            proof = pack_signatures(ServerSignature(*x) for x in collection.signatures.items())
+            for callback in collection.callbacks:
+                callback(proof)

@@ -16,6 +16,7 @@ from ruvera.node.evidence import messages as evidence_messages
 from ruvera.node.lifecycle import majority_time
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.lobby import messages as lobby_messages
+from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.runtime import MessageT, ResultT, Runtime
 from ruvera.serialization import Decoder, Index, Record, Signature, encode
 
@@ -37,6 +38,8 @@ RoutedMessage = (
     | coordinator_messages.StandbyRoster
     | coordinator_messages.AttestJoins
     | coordinator_messages.JoinsAttested
+    | ReserveRequest
+    | ReserveStatement
     | evidence_messages.StoreEvidence
     | evidence_messages.EvidenceStored
     | evidence_messages.EvidenceRequest
@@ -113,10 +116,7 @@ class RoutingRuntime:
             or receiver_index == self._routed_origin
         )
         if is_unreachable and isinstance(message, RoutedMessage):
-            payload = encode(message)
-            digest = self._compute_digest(self.server_index, receiver_index, payload)
-            signature = self._signing_key.sign(digest)
-            message = Envelope(self.server_index, receiver_index, payload, signature)
+            message = self._create_envelope(receiver_index, message)
             receiver_index = self._select_next_hop(receiver_index)
         self._runtime.send(receiver_index, message)
         self._liveness.loads.attach_report(receiver_index)
@@ -127,6 +127,16 @@ class RoutingRuntime:
                 self.send(receiver_index, message)
         else:
             self._runtime.broadcast(receiver_indexes, message)
+
+    def send_indirectly(self, receiver_index: int, message: Record) -> None:
+        """Route the RoutedMessage `message`, which cannot wait for a probe of the link."""
+        envelope = self._create_envelope(receiver_index, message)
+        self._runtime.send(self._select_next_hop(receiver_index), envelope)
+
+    def _create_envelope(self, destination: int, message: Record) -> Envelope:
+        payload = encode(message)
+        digest = self._compute_digest(self.server_index, destination, payload)
+        return Envelope(self.server_index, destination, payload, self._signing_key.sign(digest))
 
     def _select_next_hop(self, destination: int) -> int:
         """Prefer the leader, which reaches every server that it lists as live."""

@@ -21,7 +21,7 @@ from ruvera.protocol.digests import (
 )
 from ruvera.protocol.join import PreparedJoin, get_ballot_key, sign_header
 from ruvera.protocol.pair_keys import derive_pair_keys, derive_pair_secrets
-from ruvera.protocol.reserve_proof import verify_reserve_proof
+from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from ruvera.protocol.roster import verify_members
 from ruvera.protocol.shares import ShareExchange
 
@@ -66,7 +66,7 @@ def create_seat(
         raise VerificationError("the roster does not contain this device's join")
     position = headers.index(attempt.join.header) + 1
     cluster = verify_members(manifest, roster, position)
-    verify_reserve_proof(manifest, roster.reserve_proof)
+    verify_reserve_proof(manifest, pack_join_keys(headers), roster.reserve_proof)
     secrets = cipher.decrypt(attempt.encrypted_secrets)
     exchange_key = ExchangeKey(secrets[:EXCHANGE_KEY_SIZE])
     pair_secrets = derive_pair_secrets(exchange_key, headers, position, rng)

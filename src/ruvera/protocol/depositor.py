@@ -31,7 +31,7 @@ from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
-from ruvera.protocol.reserve_proof import verify_reserve_proof
+from ruvera.protocol.reserve_proof import verify_join_is_listed, verify_reserve_proof
 from ruvera.protocol.server_claims import ServerClaims
 from ruvera.serialization import encode
 
@@ -102,7 +102,8 @@ class Depositor:
         is_proven = bool(request.reserve_proof)
         if request.is_exclusive or self._state.is_exclusive or is_small_roll or not is_proven:
             return True
-        verify_reserve_proof(self._manifest, request.reserve_proof)
+        verify_join_is_listed(attempt.join.header, request.join_keys)
+        verify_reserve_proof(self._manifest, request.join_keys, request.reserve_proof)
         return False
 
     def store_deposit(self, election_key: Point, attempt: Attempt, is_exclusive: bool) -> None:

@@ -122,7 +122,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
 class Roster(Record, frozen=True, tag="roster"):
     """The members of a cluster in position order. A multiproof or a grant proves each key.
 
-    A device deals only with a valid `reserve_proof`.
+    A device deals only with a valid `reserve_proof` of the members' joins.
     """
 
     nonce: Bytes32
@@ -183,11 +183,12 @@ class Counted(Record, frozen=True, tag="counted"):
 class DepositRequest(Record, frozen=True, tag="deposit_request"):
     """A request for a Deposit. A device that is exposed or seated answers with a fallback.
 
-    Any other makes a fallback only with a valid `reserve_proof`.
+    Any other makes a fallback only with a valid `reserve_proof` of `join_keys`, which has its join.
     """
 
     is_exclusive: bool
     reserve_proof: bytes = b""
+    join_keys: bytes = b""
 
 
 class Deposited(Record, frozen=True, tag="deposited"):

@@ -1,25 +1,58 @@
-"""The statements of f + 1 servers that their ledgers have had ten pending exclusive deposits.
+"""The statements of f + 1 servers that their ledgers have a reserve for certain joins.
 
 After a deal or a fallback deposit, a ballot may be counted only beside ten exclusive ones. A device
-therefore does neither without this proof, and deposits exclusively instead. The proof does not
-expire. No rule of secrecy depends on it.
+therefore does neither without this proof, and deposits exclusively instead. The statements cover
+the key of its join, which is secret until the cast, so no gateway can replay those of a reserve
+that has ended before. No rule of secrecy depends on the proof.
 """
+
+from collections.abc import Iterable
 
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.checkpoint import unpack_signatures, verify_server_signatures
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.protocol.frames import JoinHeader
+
+_INDEX_SIZE = 4
+JOIN_KEY_SIZE = _INDEX_SIZE + 32
 
 
-def compute_reserve_digest(manifest_digest: bytes) -> bytes:
+def pack_join_keys(headers: Iterable[JoinHeader]) -> bytes:
+    """Return the voter index and the signing key of each of `headers`."""
+    return b"".join([x.voter_index.to_bytes(_INDEX_SIZE) + x.signing_key for x in headers])
+
+
+def list_voter_indexes(join_keys: bytes) -> list[int]:
+    """Return the voter indexes in the packed `join_keys`, or raise VerificationError."""
+    return [int.from_bytes(item[:_INDEX_SIZE]) for item in _split_join_keys(join_keys)]
+
+
+def compute_reserve_digest(manifest_digest: bytes, join_keys: bytes) -> bytes:
     """Return the message that each server of a reserve proof signs."""
-    return hash_fields("reserve", manifest_digest)
+    return hash_fields("reserve", manifest_digest, join_keys)
 
 
-def verify_reserve_proof(manifest: Manifest, proof: bytes) -> None:
+def verify_reserve_proof(manifest: Manifest, join_keys: bytes, proof: bytes) -> None:
     """Require that the packed signatures `proof` include one of an honest server."""
-    digest, signatures = compute_reserve_digest(manifest.digest), unpack_signatures(proof)
+    digest = compute_reserve_digest(manifest.digest, join_keys)
     try:
-        verify_server_signatures(manifest, digest, signatures, manifest.fault_limit + 1)
+        verify_server_signatures(
+            manifest, digest, unpack_signatures(proof), manifest.fault_limit + 1
+        )
     except VerificationError as error:
         raise VerificationError(f"the reserve is not proven: {error}") from error
+
+
+def verify_join_is_listed(header: JoinHeader, join_keys: bytes) -> None:
+    """Require that the packed `join_keys` include the join of `header`."""
+    if pack_join_keys([header]) not in _split_join_keys(join_keys):
+        raise VerificationError("the reserve is not proven for this device's join")
+
+
+def _split_join_keys(data: bytes) -> list[bytes]:
+    if len(data) % JOIN_KEY_SIZE:
+        raise VerificationError(
+            f"join_keys has {len(data)} bytes, expected a multiple of {JOIN_KEY_SIZE}"
+        )
+    return [data[start : start + JOIN_KEY_SIZE] for start in range(0, len(data), JOIN_KEY_SIZE)]

@@ -13,7 +13,7 @@ from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_permit_digest, compute_set_digest
 from ruvera.protocol.frames import Certificate, JoinHeader, Roster, RosterMember
 from ruvera.protocol.join import verify_join_signature
-from ruvera.protocol.reserve_proof import verify_reserve_proof
+from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from ruvera.serialization import Decoder, Record
 
 _decode_roster = Decoder[Roster](Roster, "roster").decode
@@ -113,8 +113,10 @@ def verify_roster_frame(manifest: Manifest, cluster_id: bytes, frame: bytes) -> 
     roster = _decode_roster(frame)
     if verify_members(manifest, roster, 0).cluster_id != cluster_id:
         raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
-    verify_reserve_proof(manifest, roster.reserve_proof)  # The cluster ID does not cover it.
-    return [member.header for member in roster.members]
+    headers = [member.header for member in roster.members]
+    # The cluster ID does not cover this proof.
+    verify_reserve_proof(manifest, pack_join_keys(headers), roster.reserve_proof)
+    return headers
 
 
 def verify_positions(cluster: Cluster, positions: Sequence[int]) -> None:

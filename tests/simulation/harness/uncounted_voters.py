@@ -63,23 +63,13 @@ def _has_stayed(election: SimulatedElection, device: SimulatedDevice) -> bool:
 
 
 def _explain_short_reserve(election: SimulatedElection, voters: set[int]) -> str | None:
-    """Return the limit that ended the last reserve, unless ten of `voters` first cast after that.
-
-    If they did, but under ten of them avoided the malicious gateways, that is the open bug K294.
-    """
+    """Return the limit that ended the last reserve, unless ten of `voters` first cast later."""
     if not (losses := _list_reserve_losses(election)):
         return None
     loss_s, cause = max(losses)
     rows = [item.row for item in (*election.reserve_devices, *election.devices)]
     later_voters = voters - {row.voter_index for row in rows if row.arrival_s <= loss_s}
-    if len(later_voters) < PROMISED_MIN_SET_SIZE:
-        return cause
-    later_voters -= {
-        socket.hello.join.header.voter_index
-        for socket in election.sockets
-        if socket.hello and socket.host.index in election.malicious_servers
-    }
-    return "stale_reserve_proof" if len(later_voters) < PROMISED_MIN_SET_SIZE else None
+    return cause if len(later_voters) < PROMISED_MIN_SET_SIZE else None
 
 
 def _list_reserve_losses(election: SimulatedElection) -> list[tuple[float, str]]:

@@ -19,7 +19,7 @@ import { type Attempt, decryptSecrets, type DeviceState } from "./device-state.t
 import { computeCommitmentDigest } from "./digests.ts";
 import type { Deposit, DepositRequest, ServerFrame } from "./frames.ts";
 import { decodeRemainder } from "./join.ts";
-import { verifyReserveProof } from "./reserve-proof.ts";
+import { verifyJoinIsListed, verifyReserveProof } from "./reserve-proof.ts";
 import type { ServerClaims } from "./server-claims.ts";
 
 /**
@@ -68,12 +68,13 @@ export class Depositor {
   async isExclusiveDue(
     state: DeviceState,
     attempt: Attempt,
-    { isExclusive, reserveProof }: DepositRequest,
+    { isExclusive, reserveProof, joinKeys }: DepositRequest,
   ): Promise<boolean> {
     if (attempt.seat || attempt.join.header.exposureCount > 0) return false;
     const isSmallRoll = this.manifest.rollSize <= SMALL_ROLL_SIZE;
     if (isExclusive || state.is_exclusive || isSmallRoll || reserveProof.length === 0) return true;
-    await verifyReserveProof(this.manifest, reserveProof);
+    verifyJoinIsListed(attempt.join.header, joinKeys);
+    await verifyReserveProof(this.manifest, joinKeys, reserveProof);
     return false;
   }
 

@@ -131,6 +131,7 @@ const DepositRequest = defineRecord({
   tag: z.literal("deposit_request"),
   isExclusive: z.boolean(),
   reserveProof: Bytes,
+  joinKeys: Bytes,
 });
 export type DepositRequest = z.output<typeof DepositRequest>;
 

@@ -29,7 +29,7 @@ import type {
 } from "./frames.ts";
 import { decodeRemainder, SEED_SIZE } from "./join.ts";
 import { derivePairKeys } from "./pair-keys.ts";
-import { verifyReserveProof } from "./reserve-proof.ts";
+import { packJoinKeys, verifyReserveProof } from "./reserve-proof.ts";
 import {
   getClusterSize,
   type HashedRoster,
@@ -54,9 +54,10 @@ export async function createSeat(
   const joinId = computeJoinId(manifest.digest, attempt.join.header);
   const position = 1 + joinIds.findIndex((item) => equalBytes(item, joinId));
   if (position === 0) throw new VerificationError("the roster does not contain this device's join");
+  const joinKeys = packJoinKeys(roster.members.map((member) => member.header));
   await Promise.all([
     verifyMembers(manifest, roster, joinIds),
-    verifyReserveProof(manifest, roster.reserveProof),
+    verifyReserveProof(manifest, joinKeys, roster.reserveProof),
   ]);
   const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
   const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);

@@ -1,6 +1,7 @@
 /** The page's deposits. Each check also runs on Python's deposit, so both have one format. */
 
 import { encode } from "@msgpack/msgpack";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
 import { expect, test, vi } from "vitest";
@@ -21,6 +22,7 @@ import { decodeDeviceState, minimizeDeviceState } from "../../src/protocol/devic
 import { Device } from "../../src/protocol/device.ts";
 import { computeJoinId } from "../../src/protocol/digests.ts";
 import { Deposit } from "../../src/protocol/frames.ts";
+import { packJoinKeys } from "../../src/protocol/reserve-proof.ts";
 import { decodeMessage } from "../../src/serialization.ts";
 import { depositElection, getDeviceVector, vectors } from "../support/vectors.ts";
 
@@ -68,8 +70,22 @@ async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[
   );
 }
 
+/** Returns the reserve proof of the first f + 1 servers, packed as in a checkpoint. */
+function signReserve(joinKeys: Uint8Array): Uint8Array {
+  const digest = hashFields("reserve", manifest.digest, joinKeys);
+  const seeds = vectors.deposits.serverSeeds.slice(0, manifest.faultLimit + 1);
+  return concatBytes(
+    ...seeds.flatMap((seed, index) => [
+      Uint8Array.of(0, index),
+      ed25519.sign(digest, base64.decode(seed)),
+    ]),
+  );
+}
+
 async function requestDeposit(device: Device, isExclusive = true) {
-  const request = ["deposit_request", isExclusive, base64.decode(vectors.deposits.reserveProof)];
+  const hello = await device.buildHello(0);
+  const joinKeys = packJoinKeys(hello.tag === "hello" ? [hello.join.header] : []);
+  const request = ["deposit_request", isExclusive, signReserve(joinKeys), joinKeys];
   const { state, frame } = await device.handleFrame(encode(request));
   if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
   return { state, deposit: frame };

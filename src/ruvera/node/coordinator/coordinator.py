@@ -4,6 +4,8 @@ from collections import defaultdict, deque
 from collections.abc import Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from ruvera.election.entries import ClusterOpened, ClusterReassigned, Entry, Verdict
 from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_confirmation_quorum
 from ruvera.ledger.state import Phase
@@ -36,6 +38,7 @@ from ruvera.node.lobby.placement import Placement
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
 from ruvera.protocol.frames import ClusterReply, decode_device_frame
+from ruvera.protocol.reserve_proof import pack_join_keys
 from ruvera.runtime import ConditionalTimer
 from ruvera.serialization import encode
 
@@ -103,13 +106,22 @@ class Coordinator:
             return
         for ticket in () if sender == context.runtime.server_index else message.tickets:
             verify_ticket(context, ticket)
-        context.reserve.adopt_proof(message.reserve_proof)
         joins = [ticket.join for ticket in message.tickets]
         deals = DealCollector(context.manifest, message.nonce, joins)
-        start_round = partial(self._start_round, sender, message, deals)
+        context.reserve.collect_proof(
+            pack_join_keys(deals.headers),
+            self._placement.select_nearest_servers,
+            partial(self._claim_tickets, sender, message, deals),
+        )
+
+    def _claim_tickets(
+        self, lobby: int, message: StartCluster, deals: DealCollector, reserve_proof: bytes
+    ) -> None:
+        message = replace(message, reserve_proof=reserve_proof)
+        start_round = partial(self._start_round, lobby, message, deals)
         # Members who deal in a region that is cut off must dissolve before they can join again.
-        on_granted = partial(context.connectivity.call_when_connected, start_round)
-        self._claims.claim_tickets(sender, message, on_granted)
+        on_granted = partial(self._context.connectivity.call_when_connected, start_round)
+        self._claims.claim_tickets(lobby, message, on_granted)
 
     def _start_round(self, lobby: int, message: StartCluster, deals: DealCollector) -> None:
         context = self._context

@@ -73,7 +73,7 @@ class CollectingDeals(RoundStage):
         own_index = context.runtime.server_index
         self._deals = deals
         self.roster = cluster_round.roster = encode(
-            build_roster(context.electorate, message.nonce, deals.headers, context.reserve.proof)
+            build_roster(context.electorate, message.nonce, deals.headers, message.reserve_proof)
         )
         self._tickets = {ticket.voter_index: ticket for ticket in message.tickets}
         self._pending_tickets = dict(self._tickets)

@@ -11,6 +11,7 @@ from ruvera.node.coordinator.messages import StandbyRoster
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.tickets import verify_ticket
 from ruvera.protocol.collectors import DealCollector
+from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import Decoder
 
@@ -56,6 +57,8 @@ class Standby:
         deals = DealCollector(self._context.manifest, start.nonce, joins)
         if deals.cluster.cluster_id != cluster_id:
             raise VerificationError(f"the roster is not that of cluster {cluster_id.hex()}")
+        join_keys = pack_join_keys(deals.headers)
+        verify_reserve_proof(self._context.manifest, join_keys, start.reserve_proof)
         return RecoveredRoster(start, deals)
 
     def _handle_roster(self, sender: int, message: StandbyRoster) -> None:

@@ -63,9 +63,9 @@ class Polling(RoundStage):
         super().__init__(cluster_round)
         if roster is not None:
             context, start = cluster_round.context, roster.start
-            proof = context.reserve.proof or start.reserve_proof
+            headers = roster.deals.headers
             frame = encode(
-                build_roster(context.electorate, start.nonce, roster.deals.headers, proof)
+                build_roster(context.electorate, start.nonce, headers, start.reserve_proof)
             )
             cluster_round.roster = frame
             cluster_round.rosters.add_roster(cluster_round.cluster_id, frame)

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ruvera.protocol.frames import Deposit, RefusalReason
+from ruvera.protocol.frames import Deposit, DepositRequest, RefusalReason
 from ruvera.serialization import Record
 
 
@@ -44,9 +44,14 @@ class SetDeadline:
 
 @dataclass(slots=True)
 class RequestDeposit:
-    """Send the device a DepositRequest."""
+    """Send the device `request`."""
 
-    is_exclusive: bool
+    request: DepositRequest
+
+
+@dataclass(slots=True)
+class ProveReserve:
+    """Collect the reserve's proof for the cast's join, and pass it to `handle_reserve_proof`."""
 
 
 @dataclass(slots=True)
@@ -98,6 +103,7 @@ Action = (
     | RequestAdoption
     | SetDeadline
     | RequestDeposit
+    | ProveReserve
     | DeferDeposit
     | ReleaseDeposit
     | RecordDeposit

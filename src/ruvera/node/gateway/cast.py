@@ -170,6 +170,11 @@ class Cast(Arrival):
         self.deposit.handle_submission()
         return self.advance()
 
+    def handle_reserve_proof(self, request: frames.DepositRequest) -> list[Action]:
+        """Process the `request` for a fallback, whose proof covers this join."""
+        self.deposit.proven_request = request
+        return self.advance()
+
     def handle_lobby_request(self) -> list[Action]:
         """Process a lobby's request for an exclusive deposit."""
         self.deposit.handle_lobby_request()

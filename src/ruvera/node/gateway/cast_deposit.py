@@ -6,6 +6,7 @@ from ruvera.election.limits import MIN_SET_SIZE, compute_max_deposits_per_kind
 from ruvera.node.gateway.actions import (
     Action,
     DeferDeposit,
+    ProveReserve,
     RecordDeposit,
     Redirect,
     Refuse,
@@ -34,6 +35,10 @@ MAX_REQUEST_LEAD_S = 0.7 * PEER_TIMEOUT_S
 EXCESS_REQUEST_DELAY_S = 6 * PEER_TIMEOUT_S
 # A later request could miss the end of the grace.
 MIN_REMAINING_GRACE_S = 3 * PEER_TIMEOUT_S
+# The reserve's proof is collected this long before a request. Most casts have dealt by then.
+RESERVE_PROOF_LEAD_S = 0.6 * PEER_TIMEOUT_S
+# A request waits this much longer for a missing proof. Without one, the deposit is exclusive.
+RESERVE_PROOF_TIMEOUT_S = 0.4 * PEER_TIMEOUT_S
 # If every cast got a request, all gateways together would fill the reserve in this time.
 REFILL_DURATION_S = PEER_TIMEOUT_S
 # A long queue deposits this multiple of the exclusive deposits that its fallbacks need. The surplus
@@ -50,11 +55,14 @@ class CastDeposit:
         self.state = DepositState.INACTIVE
         self.is_exclusive = arrival.hello.deposit_kind is DepositKind.EXCLUSIVE
         self.has_dealt = arrival.hello.cluster_id is not None
+        self.proven_request: frames.DepositRequest | None = None
         self._environment = environment
         self._context = environment.context
         self._arrival = arrival
         self._actions = actions
-        self._request_due_s = inf
+        # A request that lacks a needed proof is sent only at the later of the two times.
+        self._request_due_s = self._unproven_due_s = inf
+        self._is_proof_requested = False
         self._is_in_long_queue = False
         # Whether the deposit is exclusive, and waits among the fallbacks of a long queue.
         self._is_deferred_exclusive = False
@@ -98,21 +106,22 @@ class CastDeposit:
         if self._send_proof():
             return
         is_urgent = self._arrival.hello.deposit_kind is not None or not self.may_take_seat()
-        if is_urgent and not self._context.state.is_voting_paused:
+        state, loads = self._context.state, self._context.loads
+        if is_urgent and not state.is_voting_paused and not self._lacks_reserve_proof():
             self._send_request()
             return
         clock = self._environment.clock
         due_s = self._arrival.started_s + self._get_request_delay_s()
-        # This gateway and the next may both stall until the member has left. For a queued cast, a
-        # later request would cost packets of its own, and make the heartbeats frequent again.
-        # Without the reserve's proof, the deposit would be exclusive, and so forgo a peer cluster.
-        loads = self._context.loads
-        if (loads.has_stalls or (is_queued and loads.is_busy)) and self._context.reserve.proof:
-            due_s = self._arrival.started_s
         if clock.period is frames.Period.GRACE:
             spare_s = clock.get_remaining_grace_s() - MIN_REMAINING_GRACE_S
             due_s = min(due_s, self._context.runtime.get_monotonic_s() + spare_s)
-        self._request_due_s = due_s
+        self._request_due_s = self._unproven_due_s = due_s
+        # This gateway and the next may both stall until the member has left. A queued cast would
+        # get its request anyway. Without a reserve, the deposit would be exclusive, and so forgo a
+        # peer cluster.
+        is_early = is_urgent or loads.has_stalls or (is_queued and loads.is_busy)
+        if is_early and not state.is_needed_for_reserve(self._arrival.voter_index):
+            self._request_due_s = min(due_s, self._arrival.started_s)
 
     def advance(self) -> bool:
         """Act on the time and the ledger, and return False if that ends the cast."""
@@ -205,13 +214,35 @@ class CastDeposit:
         return self.state is DepositState.PROVEN
 
     def _request_if_due(self) -> None:
-        now_s = self._context.runtime.get_monotonic_s()
-        if now_s + FLUSH_DELAY_S < self._request_due_s:  # A timer may fire slightly early.
-            self._actions.append(SetDeadline(self._request_due_s))
-        elif self._context.is_voting_live:
-            self._send_request()
-        else:
+        now_s, due_s = self._context.runtime.get_monotonic_s(), self._request_due_s
+        lacks_proof = self._lacks_reserve_proof()
+        if lacks_proof and not self._is_proof_requested:
+            due_s -= self._context.loads.extend_timeout_s(RESERVE_PROOF_LEAD_S)
+        elif lacks_proof and now_s + FLUSH_DELAY_S >= due_s:
+            due_s = self._unproven_due_s
+        if now_s + FLUSH_DELAY_S < due_s:  # A timer may fire slightly early.
+            self._actions.append(SetDeadline(due_s))
+        elif not self._context.is_voting_live:
+            self._is_proof_requested = False  # A collection may fail during the outage.
             self._actions.append(SetDeadline(now_s + TICK_INTERVAL_S))
+        elif lacks_proof and not self._is_proof_requested:
+            self._is_proof_requested = True
+            self._unproven_due_s = max(self._unproven_due_s, now_s) + RESERVE_PROOF_TIMEOUT_S
+            self._actions += ProveReserve(), SetDeadline(self._request_due_s)
+        else:
+            self._send_request()
+
+    def _lacks_reserve_proof(self) -> bool:
+        """Return whether the device needs a proof for a fallback, and servers would sign one."""
+        arrival = self._arrival
+        return not (
+            self.proven_request
+            or self.has_dealt
+            or self.is_exclusive
+            or arrival.hello.deposit_kind is not None
+            or arrival.hello.join.header.exposure_count
+            or self._context.state.is_needed_for_reserve(arrival.voter_index)
+        )
 
     def _send_request(self, has_lobby_request: bool = False) -> None:
         state, voter_index = self._context.state, self._arrival.voter_index
@@ -221,10 +252,13 @@ class CastDeposit:
             return  # The ledger would not record the deposit.
         if has_lobby_request or self._is_exclusive_due():
             self.is_exclusive = True
-        elif self._is_in_long_queue and (self.is_exclusive or self._is_selected_for_queue()):
+        elif self._is_in_long_queue and (
+            self.is_exclusive or self._lacks_reserve_proof() or self._is_selected_for_queue()
+        ):
             self.is_exclusive = self._is_deferred_exclusive = True
         self._set_state(DepositState.REQUESTED)
-        self._actions.append(RequestDeposit(self.is_exclusive))
+        request = None if self.is_exclusive else self.proven_request
+        self._actions.append(RequestDeposit(request or frames.DepositRequest(self.is_exclusive)))
 
     def _may_be_exclusive(self) -> bool:
         state, arrival = self._context.state, self._arrival

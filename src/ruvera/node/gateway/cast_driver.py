@@ -17,6 +17,7 @@ from ruvera.node.gateway.cast_state import ADMITTED, CastState
 from ruvera.node.gateway.cast_table import CastTable
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.deposit_backlog import DepositBacklog
+from ruvera.node.gateway.reserve_batcher import ReserveBatcher
 from ruvera.node.gateway.session_state import State
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
@@ -53,6 +54,9 @@ class CastDriver:
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
         self.backlog = DepositBacklog(
             context, environment.clock, self._recorder, is_congested, self._record_deposit
+        )
+        self._reserve_batcher = ReserveBatcher(
+            context, environment.placement, self._handle_reserve_proof
         )
         self._recorder.subscribe(self.advance_voters)
 
@@ -108,8 +112,9 @@ class CastDriver:
             case actions.RequestDeposit():
                 self.deposit_request_count += 1
                 cast.session.await_deposit(partial(self.backlog.add_late_deposit, cast))
-                proof = b"" if action.is_exclusive else context.reserve.proof
-                cast.session.send_frame(encode(frames.DepositRequest(action.is_exclusive, proof)))
+                cast.session.send_frame(encode(action.request))
+            case actions.ProveReserve():
+                self._reserve_batcher.add_cast(cast)
             case actions.DeferDeposit():
                 self.backlog.add_deposit(cast, action.deposit)
             case actions.ReleaseDeposit():
@@ -123,6 +128,16 @@ class CastDriver:
                 cast.session.redirect(action.delay_s, action.server)
             case actions.Refuse():
                 cast.session.finish(build_refusal(context, action.reason, cast.voter_index))
+
+    def _handle_reserve_proof(self, cast: Cast, request: frames.DepositRequest) -> None:
+        if cast.state is CastState.ENDED:
+            return
+        request_count = self.deposit_request_count
+        self.perform_actions(cast, cast.handle_reserve_proof(request))
+        if cast.state is CastState.QUEUED and self.deposit_request_count > request_count:
+            # The request has made the heartbeats frequent again.
+            now_s = self._context.runtime.get_monotonic_s()
+            cast.session.announce_wait(self._table.queue.estimate_drain_s(now_s))
 
     def _record_deposit(self, voter_index: int, deposit: frames.Deposit) -> None:
         if self._recorder.get_proof_index(voter_index) is not None:

@@ -238,15 +238,17 @@ class Lobby:
 
     def _seat_voters(self, now_s: float) -> None:
         """In heavy traffic, slow devices share rosters. Others fill one up after a timeout."""
-        if not self._context.reserve.proof:
-            return  # No device would deal.
         size, is_heavy = self._placement.get_roster_size(), self._placement.traffic.is_heavy()
+        state = self._context.state
+        lacks_reserve = state.deposits.pending.exclusive_count < MIN_SET_SIZE
         queues: tuple[list[_WaitingTicket], list[_WaitingTicket]] = [], []
         for item in self._waiting.values():
             ticket, waited_s = item.ticket, now_s - item.joined_s
             # A device whose cast times out during the round would stall its cluster.
             has_time = waited_s + ticket.earlier_wait_ms / 1000 < MAX_SEATED_CAST_AGE_S
-            if has_time and not ticket.is_silent:
+            # No server would prove the reserve for a voter whom it still needs.
+            is_needed = lacks_reserve and state.is_needed_for_reserve(ticket.voter_index)
+            if has_time and not ticket.is_silent and not is_needed:
                 queues[is_heavy and self._is_slow(ticket)].append(item)
         if any(now_s - item.joined_s >= SLOW_ROSTER_WAIT_S for item in queues[1]):
             # One at a time, each of them would delay another cluster.
@@ -273,7 +275,6 @@ class Lobby:
             tickets,
             sent_at_s=self._runtime.get_wall_time_s(),
             needs_claim=needs_claim or now_s < self._claim_until_s,
-            reserve_proof=self._context.reserve.proof,
         )
         self._runtime.send(coordinator, message)
 

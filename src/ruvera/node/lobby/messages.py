@@ -67,7 +67,8 @@ class StartCluster(Record, frozen=True, tag="start_cluster"):
     """Makes the receiver the coordinator of `tickets`.
 
     `needs_claim` means that too many joins may have left or have another seat. The coordinator
-    then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old.
+    then claims the tickets, as it does when the lobby's Unix time `sent_at_s` is old. It adds
+    `reserve_proof`, which its standby needs too.
     """
 
     nonce: Bytes32
