@@ -293,7 +293,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K291 | fixed before any release: a recovery dropped a confirmed set. A limit once a member has changed | test_dropped_sets.py; tests/ledger/test_set_restoration.py | [restored-sets](../decisions/restored-sets.md) |
 | K292 | fixed before any release: a deposit was lost with its holders, and still proven | test_lost_deposits.py | [restored-sets](../decisions/restored-sets.md) |
 | K293 | fixed before any release: one unusable deposit cost the last set, and full sets exceeded evidence repair's limit | tests/ledger/test_set_restoration.py; tests/simulation/test_set_evidence_repair.py | [restored-sets](../decisions/restored-sets.md) |
-| K294 | open (xfail) once the reserve was spent, dropped or voided, and otherwise fixed by the reserve proof: a gateway got only fallback deposits from its devices | test_fallback_requests.py::test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
+| K294 | fixed by a reserve proof for each join: a gateway got only fallback deposits from its devices | test_fallback_requests.py::test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md) |
 | K295 | fixed: wrong answers about deposits, and one code for two persons | test_deleted_deposit.py; tests/server/test_deposit_commands.py; tests/admin/test_amending.py | [wrong-answers-about-deposits](wrong-answers-about-deposits.md) |
 | K296 | fixed before any release: a candidate skipped its own wait for mirrors | tests/consensus/test_startup_mode.py | [mirror-wait](../reviews/mirror-wait.md) |
 | K297 | fixed before any release: holders attested deposits after their own grace | test_deadline.py::test_slow_clock_and_unread_clock_count_only_the_timely_voters | [old-lobby-tests](../reviews/old-lobby-tests.md#a-bug-that-a-ported-test-found) |
