@@ -349,3 +349,5 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round | test_withholding_quorum.py | [k550-live-without-commits](k550-live-without-commits.md) |
 | K600 | partly fixed: the retries of refused devices collapse an overloaded cluster | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
+| K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
+| K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |

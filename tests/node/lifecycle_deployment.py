@@ -54,6 +54,7 @@ class LifecycleServer:
                 liveness,
                 identity.signing_key,
                 runtime.send,
+                lambda: 0,
             ),
         )
         self.lifecycle = Lifecycle(self.context, deployment.key_stores[runtime.server_index])

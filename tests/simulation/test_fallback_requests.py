@@ -3,8 +3,11 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import MAX_CONTACT_GAP_S
+from ruvera.consensus.messages import Append
 from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.node.routing import Envelope
@@ -12,6 +15,11 @@ from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from tests.simulation.harness import election as election_module
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.recovery_steps import (
+    add_depositors,
+    create_snapshots,
+    recover_from_snapshots,
+)
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import classify_voters
 
@@ -117,6 +125,74 @@ def test_server_without_a_recent_ledger_does_not_sign(election):
         election.world.hosts[index].runtime.send(1 - index, request)
     election.world.run_for(1)
     assert not statements
+
+
+def test_no_server_signs_for_a_reserve_whose_shares_are_lost(standing_election):
+    """K611: the ledger still has the deposits, so every server signed."""
+    election = standing_election
+    election.schedule_close(600)
+    for trustee in election.trustees:
+        trustee.crash()
+    add_depositors(election, 12)
+    election.world.run_for(10)
+    for node in election.list_honest_nodes():
+        node.deposits.table.erase_all()
+    election.world.run_for(1)
+    recover_from_snapshots(election, create_snapshots(election))
+    election.world.run_for(30)
+    assert election.get_state().deposits.pending.exclusive_count == 12
+    assert collect_proofs(election) == 0
+
+
+class StaleStatementError(Exception):
+    """An honest server has stated a reserve that the ledger has spent."""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=StaleStatementError,
+    reason="K610: a leader can keep a signer's ledger stale",
+)
+def test_follower_that_gets_only_an_old_heartbeat_does_not_sign(standing_election):
+    election, world = standing_election, standing_election.world
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_for_devices(election.add_leaving_devices(10))
+    leader = election.find_leader()
+    follower, heartbeats, replays = (leader + 2) % 5, [], set()
+    key, runtime = (
+        election.configuration.identities[leader].signing_key,
+        world.hosts[leader].runtime,
+    )
+
+    def replay_heartbeat(_sender, receiver, message):
+        if receiver != follower or not isinstance(message, Append) or message in replays:
+            return True
+        if not message.payloads:
+            heartbeats.append(message)
+        if len(heartbeats) <= 5:
+            return True
+        append = sign_append(
+            election.manifest, key, replace(heartbeats[4], sent_at_s=message.sent_at_s)
+        )
+        replays.add(append)
+        world.schedule(0, runtime.send, follower, append)
+        return False
+
+    world.message_filters.append(replay_heartbeat)
+    world.run_for(5)
+    for trustee in election.trustees:
+        trustee.start()
+    state = world.hosts[leader].program.context.state
+    election.wait_until(lambda: state.ballot_count == 10, 60, "set")
+    world.run_for(2 * MAX_CONTACT_GAP_S)
+    statements = record_messages(election, ReserveStatement)
+    runtime.send(
+        follower, ReserveRequest(pack_join_keys([election.create_hello(1000).join.header]))
+    )
+    world.run_for(10)
+    if statements:
+        raise StaleStatementError
 
 
 def test_roster_gets_its_proof_despite_lost_statements(election):

@@ -56,6 +56,7 @@ class TallyNode:
             liveness,
             identity.signing_key,
             runtime.send_indirectly,
+            lambda: self.context.count_usable_reserve(),
         )
         context = NodeContext(
             runtime,

@@ -55,7 +55,7 @@ class _Collection:
 
 
 class ReserveProver:
-    """Signs only by its committed state, and only while that is recent."""
+    """Signs only by its committed state, and only while it has contact with a leader."""
 
     def __init__(
         self,
@@ -66,6 +66,7 @@ class ReserveProver:
         liveness: LivenessMonitor,
         key: SigningKey,
         send_indirectly: Callable[[int, Record], None],
+        count_usable_reserve: Callable[[], int],
     ) -> None:
         self._runtime = runtime
         self._manifest = manifest
@@ -74,6 +75,7 @@ class ReserveProver:
         self._liveness = liveness
         self._signing_key = key
         self._send_indirectly = send_indirectly
+        self._count_usable_reserve = count_usable_reserve
         self._collections: dict[bytes, _Collection] = {}
         runtime.subscribe(ReserveRequest, self._handle_request)
         runtime.subscribe(ReserveStatement, self._handle_statement)
@@ -121,8 +123,9 @@ class ReserveProver:
         state = self._machine.committed
         if not self._replica.is_ready or self._replica.contact_age_s >= MAX_CONTACT_GAP_S:
             return False
-        return state.deposits.pending.exclusive_count >= MIN_SET_SIZE or not any(
-            voter >= state.amendments.index_count or state.is_needed_for_reserve(voter)
+        return self._count_usable_reserve() >= MIN_SET_SIZE or not any(
+            voter >= state.amendments.index_count
+            or (state.is_free(voter) and not state.has_deposit(voter))
             for voter in list_voter_indexes(request.join_keys)
         )
 
