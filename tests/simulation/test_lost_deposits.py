@@ -133,8 +133,20 @@ def test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares(elec
     for node in election.list_honest_nodes():
         assert not node.deposits.copier.is_restored
         assert node.deposits.recorder.get_proof_index(devices[0].row.voter_index) is None
-    election.world.run_for(compute_promised_stay_s(70))
     tables = [node.deposits.table for node in election.list_honest_nodes()]
+    are_shares_stored = []
+
+    def record_proof(socket, frame):
+        if isinstance(frame, frames.Deposited):
+            deposit = election.get_state().deposits.get_deposit(
+                socket.hello.join.header.voter_index
+            )
+            are_shares_stored.append(any(table.has_deposit(deposit.digest) for table in tables))
+
+    election.frame_observers.append(record_proof)
+    # After the outage, a device reconnects only at the end of its backoff.
+    election.world.run_for(frames.MAX_BACKOFF_S + 1)
+    assert are_shares_stored and all(are_shares_stored)
     for digest in election.deposits.deposits:
         assert any(table.has_deposit(digest) for table in tables)
 
