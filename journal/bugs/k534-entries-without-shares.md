@@ -35,5 +35,5 @@ A cold start without a recovery still trusts the ledger during that search, so a
 ## A test that passed by its timing
 
 `test_recovery_waits_for_stopped_trustees_and_drops_no_ballot` required that no voter is dropped. After the timing changed, seed 21 proved two deposits 0.13 and 0.23 s before all disks were replaced,
-and no trustee had fetched them. That is a documented limit. The test now allows a loss only without a receipt, and with a proof from the last 0.5 s.
+and no trustee had fetched them. That is a documented limit. The test, whose name now ends in `_that_they_have`, allows a loss only without a receipt, and with a proof from the last 0.5 s.
 The monitors also require every entry of the trustees, and every deposit that an honest one has.

@@ -41,13 +41,13 @@ def test_promises_hold_with_failing_trustees_and_recoveries(seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", [21, 9300208, 9300211])
-def test_recovery_waits_for_stopped_trustees_and_drops_no_ballot(seed: int) -> None:
+def test_recovery_waits_for_stopped_trustees_and_drops_no_ballot_that_they_have(seed: int) -> None:
     with random_trustee_attacks.create_election(seed) as election:
         election.recovery_case = random_trustee_attacks.RecoveryCase.WITH_TRUSTEES
         election.has_recovery = election.restores_backups = True
         random_trustee_attacks.run_election(election)
         assert "restore_backups" in election.fault_names
-        assert election.timely_voter_counts.keys() <= {"counted", "dropped"}
+        assert election.timely_voter_counts.keys() - {"dropped"} == {"counted"}
         # Every server's disk is lost, so only a deposit that a trustee has fetched can survive.
         outcomes, loss_s = classify_voters(election), election.ledger.recoveries[0].start_s
         for device in election.devices:
