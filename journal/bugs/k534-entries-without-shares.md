@@ -21,8 +21,8 @@ Each member got a proof. The trustees then deleted the reserve, and no set could
 | After a recovery, only checked deposits are the reserve | [Built before](../decisions/restoration-and-the-reserve.md#the-other-choice-was-built): peer clusters then stop while the trustees are down. |
 | Mirrors store deposits | A mirror is not authenticated, and a trustee's lag would remain. |
 
-**What remains.** With under ten later members, the kept fallbacks stay uncounted, as after a dropped reserve. Seats and reserve proofs still follow the ledger's count,
-so a member can be seated in the seconds before the new reserve is full. `ruvera status` takes its number of missing ballots from the ledger too.
+**What remains.** With under ten later members, the kept fallbacks stay uncounted, as after a dropped reserve. `ruvera status` takes its number of missing ballots from the ledger's count.
+A review found two places that the first fix had missed: the reserve's proof (K611), and a gateway's draw in heavy traffic. Both now use the same count.
 
 ## K535: a gateway proved a lost deposit
 

@@ -7,6 +7,8 @@ from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import UncountedReason
 from ruvera.node.deposits.copier import COPY_DELAY_S
+from ruvera.node.lobby.exclusive_requests import ExclusiveRequests
+from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election
 from tests.simulation.harness.gateways import RawDevice, create_open
@@ -172,6 +174,22 @@ def test_later_members_replace_a_reserve_whose_shares_are_lost(
     state = election.get_state()
     assert state.ballot_count == member_count
     assert state.deposits.list_uncounted() == [(x, UncountedReason.UNUSABLE) for x in range(12)]
+
+
+def test_gateway_requests_exclusive_deposits_for_a_lost_reserve_in_heavy_traffic(
+    election, monkeypatch
+):
+    add_depositors(election, 12)
+    election.world.run_for(10)
+    recover_without_deposits(election)
+    election.world.run_for(10)
+    monkeypatch.setattr(TrafficMeter, "is_heavy", lambda _: True)
+    monkeypatch.setattr(ExclusiveRequests, "request_if_needed", lambda *_: False)
+    sent_frames = []
+    election.frame_observers.append(lambda _, frame: sent_frames.append(frame))
+    add_depositors(election, 1)
+    requests = [frame for frame in sent_frames if isinstance(frame, frames.DepositRequest)]
+    assert [request.is_exclusive for request in requests] == [True]
 
 
 def test_server_refuses_an_uploaded_deposit_with_a_false_share(election):

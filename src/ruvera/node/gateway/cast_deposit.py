@@ -300,12 +300,13 @@ class CastDeposit:
         its share, or hundreds of casts would forgo their peer clusters for ten missing deposits.
         """
         deposits, traffic = self._context.state.deposits, self._environment.placement.traffic
+        usable_count = self._context.count_usable_reserve()
         if (
             not traffic.is_heavy()
-            or deposits.pending.exclusive_count < MIN_SET_SIZE
+            or usable_count < MIN_SET_SIZE
             or self._environment.clock.get_time_until_close_s() <= DEVICE_TIMEOUT_S
         ):
             return True
-        missing_count = deposits.reserve_size - deposits.pending.exclusive_count
+        missing_count = deposits.reserve_size - usable_count
         cast_count = REFILL_DURATION_S * traffic.get_voter_rate()
         return self._context.runtime.rng.random() * cast_count < missing_count
