@@ -351,3 +351,4 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K600 | partly fixed: the retries of refused devices collapse an overloaded cluster | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
 | K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
+| K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |

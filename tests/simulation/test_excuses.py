@@ -27,6 +27,7 @@ from tests.simulation.harness.random_standing import start_trustee
 from tests.simulation.harness.recovery_steps import add_depositors, create_snapshots, resume_voting
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import (
+    PROMISED_MAX_BACKOFF_S,
     UNEXPLAINED,
     classify_voters,
     compute_promised_stay_s,
@@ -95,8 +96,9 @@ def test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum(ele
             election.world.schedule(15, host.start)
         election.world.run_for(16)
         election.wait_until_open()
-    end_s = election.world.now_s + compute_promised_stay_s(device.row.rtt_ms)
-    election.world.run_for(10)
+    stay_s = PROMISED_MAX_BACKOFF_S + compute_promised_stay_s(device.row.rtt_ms)
+    end_s = election.world.now_s + stay_s
+    election.world.run_for(15)
     for device.finish_s, expected_outcome in ((end_s - 1, "dropped"), (end_s + 1, UNEXPLAINED)):
         assert classify_voters(election)[device.row.voter_index] == expected_outcome
 

@@ -9,6 +9,8 @@ from tests.simulation.harness.election import SimulatedDevice, SimulatedElection
 # A member who stays this long under healthy servers is promised to be counted.
 PROMISED_STAY_S = 3
 PROMISED_STAY_ROUND_TRIP_COUNT = 6
+# After an outage, a device learns that voting has resumed only at its next connection.
+PROMISED_MAX_BACKOFF_S = 5
 # After a fault, the servers and the devices' connections recover within this time.
 FAULT_AFTERMATH_S = 25
 # A reserve survives this many voided or undelivered deposits.
@@ -138,7 +140,7 @@ def _may_be_dropped(election: SimulatedElection, devices: list[SimulatedDevice])
 
     def has_left_early(device: SimulatedDevice) -> bool:
         """A deposit can be repeated only once voting resumes, and while a quorum is live."""
-        stay_s = compute_promised_stay_s(device.row.rtt_ms)
+        stay_s = PROMISED_MAX_BACKOFF_S + compute_promised_stay_s(device.row.rtt_ms)
         return device.finish_s <= election.time.find_live_period_s(resumption_s, stay_s) + stay_s
 
     # A recovery drops no later answer.
