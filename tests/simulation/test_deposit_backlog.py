@@ -164,19 +164,6 @@ def test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic(electio
 
 
 @pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(("voter_rate", "expected_count"), [(0, 6), (200, 32), (10_000, 40)])
-def test_loaded_gateway_records_fallbacks_for_a_share_of_the_traffic(
-    election, monkeypatch, voter_rate, expected_count
-):
-    """K573: at 35 a second, every cast's fallback was recorded, which kept a shared host slow."""
-    monkeypatch.setattr(traffic.TrafficMeter, "get_voter_rate", lambda _: voter_rate)
-    set_loads(election, {1: 0.5})
-    send_fallbacks(election, range(100, 140))
-    election.world.run_for(6.7)
-    assert count_recorded_fallbacks(election) == expected_count
-
-
-@pytest.mark.usefixtures("full_reserve")
 def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(election):
     set_event_loop_lag(election, 0.05)
     devices = election.add_devices(40, rtt_ms=600.0)

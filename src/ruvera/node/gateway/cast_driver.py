@@ -53,12 +53,7 @@ class CastDriver:
         self._on_capacity = on_capacity
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
         self.backlog = DepositBacklog(
-            context,
-            environment.clock,
-            self._recorder,
-            environment.placement.traffic,
-            is_congested,
-            self._record_deposit,
+            context, environment.clock, self._recorder, is_congested, self._record_deposit
         )
         self._reserve_batcher = ReserveBatcher(
             context, environment.placement, self._handle_reserve_proof

@@ -4,7 +4,7 @@ Receiving a deposit costs one frame, but recording it costs about as much as a b
 that takes 2 s had its fallback recorded, a slow system would double its own load and stay slow. So
 a fallback that a peer cluster may still make unnecessary waits in memory, unverified, while the
 gateway is congested. Otherwise it is recorded if its device has left or is slow, or if the
-fallbacks stay within a rate. Just before the grace ends, all are recorded.
+fallbacks stay within MAX_RATE. Just before the grace ends, all are recorded.
 
 The ledger's reserve omits these fallbacks. A long queue therefore adds exclusive deposits, which
 wait here by the same rules until their casts are admitted. If too few of those are held, the
@@ -26,8 +26,6 @@ from ruvera.node.context import NodeContext
 from ruvera.node.deposits.recorder import DepositRecorder
 from ruvera.node.gateway.arrival import Arrival
 from ruvera.node.lifecycle.clock import ElectionClock
-from ruvera.node.lobby.traffic import TrafficMeter
-from ruvera.node.server_loads import IDLE_LOAD
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
 from ruvera.node.token_bucket import TokenBucket
 from ruvera.protocol import frames
@@ -36,10 +34,6 @@ from ruvera.runtime import ConditionalTimer
 # Fallbacks a second on all gateways together, which is 5% of the planned peak. Each of their
 # entries is work for every server, but a fallback that waits in memory is lost with its gateway.
 MAX_RATE = 35.0
-# Above IDLE_LOAD, the rate is this share of the present traffic. MAX_RATE could be all of it, and
-# so keep a contended host saturated while each server's load stays just below congestion.
-LOADED_TRAFFIC_SHARE = 0.05
-MIN_RATE = 2.0
 BURST_S = 10 * PEER_TIMEOUT_S
 MIN_BURST_COUNT = 4
 # A device that was only excluded from a cluster has sent its deposit again by then.
@@ -70,14 +64,12 @@ class DepositBacklog:
         context: NodeContext,
         clock: ElectionClock,
         recorder: DepositRecorder,
-        traffic: TrafficMeter,
         is_congested: Callable[[], bool],
         on_due: Callable[[int, frames.Deposit], None],
     ) -> None:
         self._context = context
         self._clock = clock
         self._recorder = recorder
-        self._traffic = traffic
         self._is_congested = is_congested
         self._on_due = on_due
         self._deposits: dict[int, _HeldDeposit] = {}
@@ -175,7 +167,4 @@ class DepositBacklog:
 
     def _compute_rate(self) -> float:
         gateway_count = max(1, len(self._context.replica.live_servers))
-        rate = min(MAX_RATE, compute_max_deposit_rate(self._context.manifest))
-        if self._context.loads.own_load > IDLE_LOAD:
-            rate = min(rate, max(LOADED_TRAFFIC_SHARE * self._traffic.get_voter_rate(), MIN_RATE))
-        return rate / gateway_count
+        return min(MAX_RATE, compute_max_deposit_rate(self._context.manifest)) / gateway_count
