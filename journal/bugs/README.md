@@ -347,6 +347,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K533 | fixed: a deposit that only some trustees had fetched blocked the last set | test_lost_deposits.py::test_trustee_supplies_the_shares_that_the_servers_and_other_trustees_lack | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |
 | K534 | fixed: servers relied on a reserve whose shares were lost | test_lost_deposits.py::test_later_members_replace_a_reserve_whose_shares_are_lost | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
+| K536 | fixed, in the monitor: it took a snapshot of a dropped branch for new commits | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k536-snapshot-of-a-dropped-branch](k536-snapshot-of-a-dropped-branch.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round | test_withholding_quorum.py | [k550-live-without-commits](k550-live-without-commits.md) |
 | K600 | partly fixed: the retries of refused devices collapse an overloaded cluster | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
 | K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |

@@ -6,17 +6,19 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.consensus.errors import ForkError
+from ruvera.consensus.replica import CHECKPOINT_SAVE_INTERVAL_S
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.consensus.startup.trustee_offers import TrusteeOffers
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.deposit_entries import (
+    DepositsRecorded,
     DepositVoided,
     SetConfirmed,
     SetOpened,
     SetReleased,
     SetRestored,
 )
-from ruvera.election.entries import SubtotalCommitted, Verdict, decode_entry
+from ruvera.election.entries import SubtotalCommitted, Verdict, decode_entry, encode_entry
 from ruvera.ledger.deposits import DepositState
 from ruvera.ledger.pending_deposits import Check
 from ruvera.trustee.decisions import Decisions
@@ -33,6 +35,7 @@ from tests.simulation.harness.uncounted_voters import (
     compute_promised_stay_s,
 )
 from tests.simulation.harness.violations import ViolationError
+from tests.support.decisions import create_marks
 
 
 class RecoverableElection(MaliciousElection):
@@ -334,3 +337,25 @@ def test_server_may_halt_only_for_a_dropped_entry_that_its_disk_has_as_committed
     election.world.run_for(10)
     assert election.ledger.servers_with_dropped_commits == ({0} if is_committed else set())
     assert any(isinstance(error, ForkError) for error in host.exit_errors) == is_committed
+
+
+def test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger(election, monkeypatch):
+    """K536: a snapshot publishes no deposit, so its first dropped entry lay beyond the ledger."""
+    monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", 1)
+    election.schedule_close(600)
+    snapshots, host = create_snapshots(election), election.world.hosts[0]
+    for _ in range(6):
+        add_depositors(election, 1)
+    host.program.context.replica.submit(encode_entry(create_marks(election.get_state(), [99])))
+    election.world.run_for(2 * CHECKPOINT_SAVE_INTERVAL_S + 1)
+    dropped_disk = host.disk.create_snapshot()
+    stop_trustees(election.trustees)
+    recover_ledger(election, snapshots)
+    election.world.expected_exits += (ForkError,)
+    election.crash_server(host.index)
+    host.restore_disk(dropped_disk)
+    host.start()
+    election.world.run_for(10)
+    assert not list_entries(election, DepositsRecorded)
+    assert election.ledger.servers_with_dropped_commits == {0}
+    assert any(isinstance(error, ForkError) for error in host.exit_errors)

@@ -162,10 +162,13 @@ class TrustMonitor(LedgerMonitor):
 
     def _check_commit(self, node: TallyNode, index: int, entry: Entry, verdict: Verdict) -> None:
         server = node.context.runtime.server_index
-        if server in self.servers_with_dropped_commits and index >= len(self._pairs):
-            # The dropped branch on its disk can be longer than the ledger.
+        is_excusable = server in self.servers_with_dropped_commits or not self.is_recovering
+        if is_excusable and index >= len(self._pairs):
+            # The dropped branch on its disk can be longer than the ledger. A snapshot publishes
+            # only some entries, so this one can be the first of that branch.
             [pair] = node.context.replica.read_entries(index, 1)
             if self._is_replaying_dropped(node, index, pair):
+                self.servers_with_dropped_commits.add(server)
                 return
         # A payload that does not decode reaches no listener, so earlier indexes may be new too.
         first_index = min(index, len(self._pairs))
