@@ -1,7 +1,8 @@
 """The stay and the time to a receipt for several values of TURNOVER_AGE_S, in virtual time.
 
 Members leave 3 to 60 s after their cast, so a receipt's time is that of its subtotal's commit.
-Traffic continues for CAST_DEADLINE_S after the last measured cast. Every run checks the count.
+Traffic continues for --extra-s after the last measured cast. With --at-close, that traffic comes
+first, and the measured casts end at the closing time. Every run checks the count.
 
 Run from the repository root: python -m benchmarks.reserve_turnover --rate 20 --rate 200
 """
@@ -9,7 +10,9 @@ Run from the repository root: python -m benchmarks.reserve_turnover --rate 20 --
 import asyncio
 import json
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from itertools import product
+from math import inf
 from random import Random
 
 import click
@@ -26,16 +29,19 @@ SERVER_COUNT = 5
 PROFILE = TrafficProfile(leave_share=1, repeat_share=0, dropout_share=0)
 
 
-def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> dict[str, object]:
-    """Return the figures of the casts in the first `duration_s`, at `rate` casts a minute."""
+def replay_traffic(
+    rate: float, age_s: float, seed: int, duration_s: float, extra_s: float, is_at_close: bool
+) -> dict[str, object]:
+    """Return the figures of the casts of `duration_s`, at `rate` casts a minute."""
     memoize_verification()
     reserve_history.TURNOVER_AGE_S = age_s
-    rng, end_s = Random(seed), duration_s + CAST_DEADLINE_S
+    rng, end_s = Random(seed), duration_s + extra_s
     rows = generate_trace([RateStep(round(rate * end_s / 60), end_s)], PROFILE, rng)
     devices = [TimedDevice(row) for row in rows]
-    measured = [device for device in devices if device.row.arrival_s < duration_s]
+    start_s = extra_s * is_at_close
+    measured = [device for device in devices if 0 <= device.row.arrival_s - start_s < duration_s]
     devices += create_reserve(len(devices))
-    replay = Replay(seed, SERVER_COUNT, len(devices))
+    replay = Replay(seed, SERVER_COUNT, len(devices), TRACE_START_S + end_s if is_at_close else inf)
     commit_times_s: dict[int, float] = {}
 
     def record_subtotal(_index: int, entry: Entry, verdict: Verdict) -> None:
@@ -50,6 +56,8 @@ def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> d
             task = loop.create_task(replay.run_device(device, Random(rng.getrandbits(64))))
             task.add_done_callback(asyncio.Task.result)
         replay.run_for(TRACE_START_S + end_s - replay.now_s)
+        if is_at_close:
+            replay.run_until(lambda: replay.contexts[0].state.counts, 2 * CAST_DEADLINE_S, 1)
         replay.verify_count(devices)
     loop.close()
     waits_s = [commit_times_s[item.row.voter_index] - item.cast_s for item in measured]
@@ -60,7 +68,7 @@ def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> d
         "seed": seed,
         "casts": len(measured),
         "stay_s": compute_percentiles_s(stays_s, 50, 99),
-        "receipt_s": compute_percentiles_s(waits_s, 50, 90, 99, 100),
+        "receipt_s": compute_percentiles_s(waits_s, 50, 90, 99, 99.9, 100),
         "late_receipts": sum(wait_s > CAST_DEADLINE_S for wait_s in waits_s),
     } | summarize_count(measured, replay)
 
@@ -70,17 +78,19 @@ def replay_traffic(rate: float, age_s: float, seed: int, duration_s: float) -> d
 @click.option("--age-s", "ages_s", multiple=True, default=[30, 75, 150, 240], type=float)
 @click.option("--seed", "seeds", multiple=True, default=[1], type=int)
 @click.option("--duration-s", default=600.0, show_default=True)
+@click.option("--extra-s", default=CAST_DEADLINE_S, show_default=True)
+@click.option("--at-close", "is_at_close", is_flag=True)
 @click.option("--processes", "process_count", default=4, show_default=True)
 def main(
     rates: tuple[float, ...],
     ages_s: tuple[float, ...],
     seeds: tuple[int, ...],
-    duration_s: float,
     process_count: int,
+    **options: float,
 ) -> None:
-    runs = product(rates, ages_s, seeds, [duration_s])
+    runs = product(rates, ages_s, seeds)
     with ProcessPoolExecutor(process_count, max_tasks_per_child=1) as pool:
-        for summary in pool.map(replay_traffic, *zip(*runs, strict=True)):
+        for summary in pool.map(partial(replay_traffic, **options), *zip(*runs, strict=True)):
             click.echo(json.dumps(summary))
 
 

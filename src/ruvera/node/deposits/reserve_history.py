@@ -3,11 +3,15 @@
 The reserve's size follows the number of reserved voters in steps of ten, and so oscillates in heavy
 traffic. If each decrease opened a set, each increase would need ten new exclusive deposits. The
 surplus is therefore kept for PEAK_WINDOW_S. See journal/decisions/reserve-hysteresis.md.
+
+Each replacement makes as many later members wait as it releases. It therefore comes early only
+where those are a small share, or would deposit anyway. See journal/decisions/reserve-turnover.md.
 """
 
 from collections import deque
+from typing import NamedTuple
 
-from ruvera.election.limits import compute_max_deposits_per_kind
+from ruvera.election.limits import MIN_SET_SIZE, compute_max_deposits_per_kind
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -17,7 +21,23 @@ from ruvera.runtime import call_periodically
 TURNOVER_AGE_S = timing.CAST_DEADLINE_S / 2
 # The last reserve waits for the end of the grace, so it must consist of the last casts.
 CLOSING_TURNOVER_AGE_S = 15.0
+# Replacing the reserve after this many voters for each deposit delays 0.4% of them, below the p99.
+VOTERS_PER_TURNOVER_DEPOSIT = 250
+# A burst after a shorter pause keeps its peer clusters.
+MIN_SPARSE_AGE_SHARE = 0.4
+# After BUSY_VOTERS_PER_DEPOSIT in this period, one more suffices to replace the last reserve.
+BUSY_CLOSING_PERIOD_S = 10.0
+BUSY_VOTERS_PER_DEPOSIT = 20
 PEAK_WINDOW_S = 30.0
+
+
+class _Sample(NamedTuple):
+    """The ledger's totals at the monotonic `time_s`. `next_number` is that of the next deposit."""
+
+    time_s: float
+    next_number: int
+    voter_count: int
+    cluster_count: int
 
 
 class ReserveHistory:
@@ -27,8 +47,11 @@ class ReserveHistory:
         self._context = context
         self._clock = clock
         self._max_per_kind = compute_max_deposits_per_kind(context.manifest)
-        # Each monotonic time at which the ledger had more deposits, and the next number then.
-        self._samples: deque[tuple[float, int]] = deque()
+        # One for each tick at which the ledger had more deposits.
+        self._samples: deque[_Sample] = deque()
+        self._recent_voter_counts: deque[int] = deque(
+            maxlen=round(BUSY_CLOSING_PERIOD_S / timing.TICK_INTERVAL_S)
+        )
         # The last monotonic time of each reserve size within PEAK_WINDOW_S.
         self._times_by_size_s: dict[int, float] = {}
 
@@ -37,16 +60,25 @@ class ReserveHistory:
         call_periodically(self._context.runtime, timing.TICK_INTERVAL_S, self._sample_ledger)
 
     def is_set_due(self) -> bool:
-        """Return whether the oldest pending deposit has reached the turnover age."""
-        oldest = next(self._context.state.deposits.pending.iterate_deposits(), None)
-        if oldest is None:
+        """Return whether the oldest pending deposit should be replaced."""
+        state, now_s = self._context.state, self._context.runtime.get_monotonic_s()
+        oldest = next(state.deposits.pending.iterate_deposits(), None)
+        sample = oldest and next((x for x in self._samples if oldest.number < x.next_number), None)
+        if sample is None or (age_s := now_s - sample.time_s) < CLOSING_TURNOVER_AGE_S:
             return False
-        now_s = self._context.runtime.get_monotonic_s()
-        recorded_s = next(
-            (time_s for time_s, next_number in self._samples if oldest.number < next_number), now_s
+        later_count = self._count_voters() - sample.voter_count
+        return (
+            age_s >= TURNOVER_AGE_S
+            or later_count >= VOTERS_PER_TURNOVER_DEPOSIT * self._get_peak_size()
+            or self._is_closing()
+            or (
+                # Nobody finds a cluster, so ten more deposits take as long as any ten casts.
+                state.opened_cluster_count == sample.cluster_count
+                and state.deposits.pending.unreserved_fallback_count > 0
+                and age_s >= MIN_SPARSE_AGE_SHARE * TURNOVER_AGE_S
+                and age_s * (1 + MIN_SET_SIZE / max(1, later_count)) >= TURNOVER_AGE_S
+            )
         )
-        is_closing = self._clock.get_time_until_close_s() <= timing.CLOSING_PERIOD_S
-        return now_s - recorded_s >= (CLOSING_TURNOVER_AGE_S if is_closing else TURNOVER_AGE_S)
 
     def should_defer_set(self) -> bool:
         """Return whether a set would take deposits that the reserve is likely to need again.
@@ -56,17 +88,32 @@ class ReserveHistory:
         state = self._context.state
         return (
             bool(state.open_clusters)
-            and state.deposits.reserve_size < max(self._times_by_size_s, default=0)
+            and state.deposits.reserve_size < self._get_peak_size()
             and state.deposits.pending.unreserved_fallback_count < self._max_per_kind
             and not self.is_set_due()
         )
 
+    def _get_peak_size(self) -> int:
+        return max(self._times_by_size_s, default=0)
+
+    def _count_voters(self) -> int:
+        state = self._context.state
+        return state.ballot_count + state.deposits.waiting_count
+
+    def _is_closing(self) -> bool:
+        counts = self._recent_voter_counts
+        is_busy = counts[-1] - counts[0] >= BUSY_VOTERS_PER_DEPOSIT * self._get_peak_size()
+        period_s = BUSY_CLOSING_PERIOD_S if is_busy else timing.CLOSING_PERIOD_S
+        return self._clock.get_time_until_close_s() <= period_s
+
     def _sample_ledger(self) -> None:
-        samples, deposits = self._samples, self._context.state.deposits
-        now_s = self._context.runtime.get_monotonic_s()
-        if not samples or samples[-1][1] != deposits.recorded_count:
-            samples.append((now_s, deposits.recorded_count))
-        while len(samples) > 1 and now_s - samples[1][0] >= TURNOVER_AGE_S:
+        samples, state = self._samples, self._context.state
+        now_s, deposits = self._context.runtime.get_monotonic_s(), state.deposits
+        self._recent_voter_counts.append(voter_count := self._count_voters())
+        if not samples or samples[-1].next_number != deposits.recorded_count:
+            totals = deposits.recorded_count, voter_count, state.opened_cluster_count
+            samples.append(_Sample(now_s, *totals))
+        while len(samples) > 1 and now_s - samples[1].time_s >= TURNOVER_AGE_S:
             samples.popleft()
         self._times_by_size_s[deposits.reserve_size] = now_s
         self._times_by_size_s = {
