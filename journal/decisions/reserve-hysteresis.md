@@ -37,6 +37,7 @@ The last reserve waits for the grace, which sets the p99.9 of all four runs.
 
 **The cost.** Those who still deposit, slow devices and fallbacks included, wait up to about 150 s for a receipt, as in light traffic. Their proof comes as early as before.
 Wherever they exceed 0.1% of the casts, the p99.9 gets worse. This reverses the choice in [reserve-turnover.md](reserve-turnover.md), which had weighed only the p99.9.
+[A later rule](reserve-turnover.md#three-rules-by-the-traffic) shortens that wait in heavy traffic.
 
 ## Fallbacks in a surge
 

@@ -55,7 +55,7 @@ Both variants failed an existing scenario, whose members the 150 s serve better:
 
 ## Choice
 
-150 s stays. A lobby cannot tell the first cast of a burst from slow traffic, so every lower age costs a burst after a pause ten receipts. One age of 30 s would also
+150 s stays, as the upper limit of [the later rules](#three-rules-by-the-traffic). A lobby cannot tell the first cast of a burst from slow traffic, so every lower age costs a burst after a pause ten receipts. One age of 30 s would also
 move about 29,000 ballots a day into sets (computed), which is most of the 2% that a day may have. An age of 240 s makes many more receipts late at 6 casts a minute.
 
 The price is in slow traffic: at 6 casts a minute, 5 of 177 receipts came after five minutes, and at 20 a minute the typical stay is 2.3 s instead of 0.4 s.
@@ -67,3 +67,35 @@ the reserve's size, which moves between 12, 22 and 32 as the reserved voters cro
 
 We built no hysteresis. The reserve's members always wait, so by Little's law their total wait is fixed: about 22 s in each second. Under 0.1% of the casts
 would each wait over 33 s instead, and the slow devices alone already fill that share.
+
+## Three rules by the traffic
+
+**Problem.** With one age, the reserve's members waited up to 170 s at any load. In the last minute, the age of 15 s made over 1% of 5,000 casts a minute wait. At 6 casts a minute, 3% of the receipts took over five minutes.
+
+By Little's law, a shorter wait means more members who wait. So each rule below spends deposits only where they are a small share, or where the members would deposit anyway. None changes the ledger's rules or the reserve's size.
+
+| Rule | Reason |
+| --- | --- |
+| The oldest deposit is due from 15 s on, once 250 voters for each deposit of the reserve have followed it | That is 0.4% of the casts, and so stays below the p99. It changes nothing under 1,200 casts a minute. |
+| After 20 voters for each deposit in 10 s, the last minute's age applies only from 10 s before the close | The five-minute answer needs one replacement. The whole minute is for traffic in which that takes long. |
+| With a pending fallback and no cluster since the oldest deposit, the ten requests start so early that they end at 150 s, but not before 60 s | Slow traffic needs 100 s for ten casts. The floor keeps the two scenarios that the age of 30 s had failed. |
+
+`python -m benchmarks.reserve_turnover --age-s 150`, with the yes/no ballot. Each figure is one run, for seeds 1 and 2, and every count was exact. Each row depends mainly on one rule.
+
+| Traffic | Figure | Before | After |
+| --- | --- | --- | --- |
+| `--rate 5000 --duration-s 50 --extra-s 50`, seed 1 | Longest receipt, s | About 150, by the rule | 45, with a p99 of 2.4 and a peer share of 0.9945 |
+| `--rate 5000 --duration-s 60 --extra-s 15 --at-close` | Receipt p99, s | 14.1 (seed 1 only) | 3.5; 2.8 |
+| | Receipt p99.9, s | 25.4 | 30.2; 28.2 |
+| | Casts that deposited, of about 5,000 | 81 | 49; 50 |
+| `--rate 6 --duration-s 900` | Receipt p90, s | 287; 262 | 226; 224 |
+| | Longest receipt, s | 362; 299 | 308; 291 |
+| | Receipts after 300 s, of 177 | 5 | 1 |
+| `--rate 20 --duration-s 900` | Receipt p99, s | 194; 184 | 180; 221 |
+| | In peer clusters | 7%; 10% | 4%; 11% |
+
+The last minute's p99 is thus at its target of 3 s, but not safely below it: 1.0% of the casts still deposit. The reference ballot and real processes were not measured there.
+The p99.9 of a short run is set by the last reserve, which waits for the end of the grace, and no turnover shortens that. A short run whose traffic ends early can get a worse p99.9, since its last reserve is older.
+
+**What failed.** A set of ten leaves two old deposits, so each replacement of twelve costs twenty. Testing the third oldest deposit instead gave a last minute's p99 of 5.1 and 2.4 s, with 49 and 37 deposits, and a longest wait of 41 s instead of 31.
+Two seeds show no gain from that, so the simpler rule stays.
