@@ -135,6 +135,7 @@ Models wrote every review here; none is an expert audit.
 - [A region's return, and a successor that resumes](decisions/standby-and-return.md)
 - [The lobby of the standing cluster](decisions/standing-lobby.md)
 - [One start-up mode](decisions/startup-mode.md)
+- [Starved hosts, and the last misses of the standing cluster](decisions/starved-hosts.md)
 - [The election state machine](decisions/state-machine.md)
 - [Keeping the ballot out of the stored state](decisions/stored-device-state.md)
 - [A stronger simulated adversary](decisions/stronger-adversary.md)

@@ -349,6 +349,10 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K536 | fixed, in the monitor: it took a snapshot of a dropped branch for new commits | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k536-snapshot-of-a-dropped-branch](k536-snapshot-of-a-dropped-branch.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round | test_withholding_quorum.py | [k550-live-without-commits](k550-live-without-commits.md) |
+| K570 | fixed: a cluster whose deals were all late was dissolved, which prolonged an overload | test_slow_deals.py | [starved-hosts](../decisions/starved-hosts.md) |
+| K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
+| K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
+| K573 | a limit: recorded fallbacks prolong an overload of shared cores | measured only | [starved-hosts](../decisions/starved-hosts.md) |
 | K600 | partly fixed: the retries of refused devices collapse an overloaded cluster | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
 | K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |

@@ -23,6 +23,8 @@ Members who leave after their deal can make no exclusive deposit. A congested ga
 It records the others 10 s after their departure, while later casts can still fill the reserve.
 
 **The cost.** 5% of the casts of a long queue get their receipts from a set. Recording one costs about as much as its seat would have.
+A queue counts as long from about 16 casts on each of 8 gateways, so this [sets the p99](../decisions/starved-hosts.md#a-regions-loss-near-the-capacity) after a region's loss near the capacity.
+A condition on the queue's drain time was rejected: a burst of 600 members who stall and leave was then uncounted again.
 
 **What stays.** The share is drawn. With 501 held fallbacks, under the eight further exclusive deposits that they need are drawn with a probability of about 0.2%, and with 600 of 0.006% (computed, Poisson).
 Over 500 members who dealt, and left within the last 10 s of all traffic, have only the reserve that their clusters' reservations had caused.

@@ -78,5 +78,5 @@ The simulation's crashes report no closed connection, so its tests still cover t
 - **A region's loss near the capacity is still slower with deposits:** by 0.8 s at p99 in seed 3, and by at most 0.2 s in the others. Seed 3 had 427 entries with deposits, against 230.
 - **Members who leave early, without spare CPU.** `python -m benchmarks.standing_targets starvation` counted 832 of 832 and 843 of 843 on three cores, so the four that an [earlier run](deposit-feedback.md) lost are
   still untraced. With servers, trustees and devices on one core it counted 518 of 832, 477 of 843 and 516 of 831; the code before these changes counted 566 of the first 832. In the two runs that we read,
-  the uncounted members had left without a deposit's proof, most after 11 to 25 s. No promise was broken. Those runs cannot separate the servers' overload from the devices'.
+  the uncounted members had left without a deposit's proof, most after 11 to 25 s. No promise was broken. Those runs cannot separate the servers' overload from the devices'. [Later ones](starved-hosts.md#members-who-leave-during-pauses) do.
 - **The last minute** still replaces the reserve every 15 s. By [computation](reserve-hysteresis.md#causes), that alone is 1% of 20,000 reference ballots a minute.
