@@ -1,6 +1,7 @@
 """Erasure-coded evidence under faults. Times are virtual."""
 
 from contextlib import contextmanager
+from traceback import walk_stack
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from ruvera.protocol.evidence import Evidence, verify_evidence
 from ruvera.protocol.evidence_table import read_evidence_parts
 from ruvera.protocol.fragment_table import build_fragment_write, read_fragment
 from ruvera.protocol.fragments import ErasureCode
-from ruvera.runtime import DeleteRange, Table
+from ruvera.runtime import DeleteRange, Table, execute_job
 from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.malicious_election import MaliciousElection
@@ -222,6 +223,29 @@ def test_replacement_is_attested_only_next_to_lost_evidence(election, is_neighbo
     hosts[0].runtime.send(1, CheckSegment(entry, evidence))
     election.world.run_for(5)
     assert len(attestations) == is_neighbor_lost
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K690: the event loop encodes each segment"
+)
+def test_bare_quorum_encodes_a_segment_only_in_jobs(election, monkeypatch):
+    """With 200 servers, the largest set's fragments then have 400 MB."""
+    encode_segment, inline_encodings = ErasureCode.encode_segment, []
+
+    def record_encoding(code, evidence, absent_count):
+        if all(frame.f_code is not execute_job.__code__ for frame, _ in walk_stack(None)):
+            inline_encodings.append(absent_count)
+        return encode_segment(code, evidence, absent_count)
+
+    monkeypatch.setattr(ErasureCode, "encode_segment", record_encoding)
+    absent_servers = tuple(range(election.manifest.quorum, election.manifest.server_count))
+    for index in absent_servers:
+        election.crash_server(index)
+    election.world.run_for(5)
+    commit_subtotals(election)
+    assert [item.absent_servers for item in wait_for_fragments(election)] == [absent_servers]
+    if inline_encodings:
+        pytest.fail(f"the event loops ran {len(inline_encodings)} encodings")
 
 
 def test_corrupt_stored_fragment_is_replaced_after_a_request(election):

@@ -175,6 +175,23 @@ def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(electi
     assert count_recorded_fallbacks(election) == 0
 
 
+UNBOUNDED_FALLBACK_SHARE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K573: MAX_RATE can be all of the traffic"
+)
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize("cpu_share", [0.75, pytest.param(0.65, marks=UNBOUNDED_FALLBACK_SHARE)])
+def test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count(election, cpu_share):
+    """Servers on a contended host report a load just below BUSY_LOAD, and every cast is slow."""
+    set_loads(election, dict.fromkeys(range(len(election.world.hosts)), cpu_share))
+    devices = election.add_devices(60, rtt_ms=600.0)
+    wait_for_receipts(election, devices, 30)
+    assert count_deposit_requests(election) >= RESERVE_SIZE + len(devices)
+    if (recorded_count := count_recorded_fallbacks(election)) > len(devices) / 2:
+        pytest.fail(f"{recorded_count} fallbacks were recorded for {len(devices)} casts")
+
+
 @pytest.mark.usefixtures("full_reserve")
 @pytest.mark.parametrize("stays_congested", [False, True])
 def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_congested):

@@ -311,6 +311,26 @@ def test_refused_devices_raise_the_connection_limit_until_their_retries_end(elec
     assert host.program.gateway.get_max_connection_rate() == cast_scheduler.MIN_CONNECTION_RATE
 
 
+SHORT_QUEUED_TIMEOUT = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K600: the grace bounds every queued timeout"
+)
+
+
+@pytest.mark.parametrize("grace_s", [DEFAULT_GRACE_S, pytest.param(30, marks=SHORT_QUEUED_TIMEOUT)])
+def test_queued_devices_keep_their_gateways_long_before_the_close(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    disable_balancing(election)
+    records = record_frames(election, frames.Waiting)
+    previous_count = len(election.sockets)
+    devices = election.add_devices(10, rtt_ms=70)
+    election.world.run_for(60)
+    assert election.world.hosts[1].program.lifecycle.clock.get_time_until_close_s() > 600
+    assert {frame.reason for _, frame in records} == {WaitReason.QUEUED}
+    assert not any(device.result for device in devices)
+    if (connection_count := len(election.sockets) - previous_count) > len(devices):
+        pytest.fail(f"{len(devices)} queued devices opened {connection_count} connections")
+
+
 def test_one_voter_cannot_fill_the_queue(election, monkeypatch):
     limit_capacity(election, monkeypatch, voters_per_s=0)
     for hello in [election.create_hello(0)] * 5 + [election.create_hello(1) for _ in range(5)]:

@@ -14,6 +14,7 @@ from ruvera.node.lifecycle.statements import StatementBatch
 from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
 
 GRACE_S = 30
+TWO_TERMS_S = 2 * (CERTIFICATE_TIMEOUT_S + MIN_PAUSE_S)
 
 
 @contextmanager
@@ -87,27 +88,61 @@ def test_member_who_casts_in_a_bare_quorum_at_the_close_is_counted(is_withheld):
         assert len(get_holders(election, device)) == (4 if is_withheld else 5)
 
 
-def test_grace_pauses_while_a_server_acknowledges_rounds_without_signing_them():
-    """When it becomes the leader, it also drops the deposits that the others have appended."""
+@contextmanager
+def withhold_signatures(malicious_servers, should_sign):
+    """Make `malicious_servers` sign a round only if `should_sign(leader)`.
+
+    As the leader, such a server also drops the deposits that the others have appended.
+    """
     add_signature, enqueue_payload = Leader._add_signature, Leader.enqueue_payload
 
-    def add_honest_signature(leader, pending, item, signature):
-        if item.server not in malicious_servers:
+    def add_selected_signature(leader, pending, item, signature):
+        if item.server not in malicious_servers or should_sign(leader):
             add_signature(leader, pending, item, signature)
 
     def enqueue_if_honest(leader, sender, payload):
         if leader._context.server_index not in malicious_servers:
             enqueue_payload(leader, sender, payload)
 
+    with (
+        patch.object(Leader, "_add_signature", add_selected_signature),
+        patch.object(Leader, "enqueue_payload", enqueue_if_honest),
+    ):
+        yield
+
+
+def get_remaining_grace_s(election):
+    nodes = election.list_honest_nodes()
+    return min(node.lifecycle.clock.get_remaining_grace_s() for node in nodes)
+
+
+def test_grace_pauses_while_a_server_acknowledges_rounds_without_signing_them():
     with SimulatedElection(seed=0, server_count=8, grace_s=GRACE_S) as election:
         with (
             run_grace_in_bare_quorum(election, ()) as malicious_servers,
-            patch.object(Leader, "_add_signature", add_honest_signature),
-            patch.object(Leader, "enqueue_payload", enqueue_if_honest),
+            withhold_signatures(malicious_servers, lambda _: False),
         ):
             (device,) = election.add_devices(1, rtt_ms=70.0)
             election.world.run_for(4 * GRACE_S)
-            clocks = [node.lifecycle.clock for node in election.list_honest_nodes()]
-            remaining_s = min(clock.get_remaining_grace_s() for clock in clocks)
+            remaining_s = get_remaining_grace_s(election)
         assert device.has_receipt and election.get_state().ballot_count == RESERVE_SIZE + 1
-        assert remaining_s >= GRACE_S - 2 * (CERTIFICATE_TIMEOUT_S + MIN_PAUSE_S)  # Two terms.
+        assert remaining_s >= GRACE_S - TWO_TERMS_S
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K550: one commit in two terms counts as live"
+)
+def test_grace_pauses_while_a_server_signs_only_the_rounds_that_keep_the_ledger_live():
+    with SimulatedElection(seed=0, server_count=8, grace_s=GRACE_S) as election:
+        with (
+            run_grace_in_bare_quorum(election, ()) as malicious_servers,
+            withhold_signatures(
+                malicious_servers, lambda item: not item._context.has_recent_commit
+            ),
+        ):
+            (device,) = election.add_devices(1, rtt_ms=70.0)
+            election.wait_until(lambda: device.deposit_s, 4 * GRACE_S, "deposit")
+            used_s = GRACE_S - get_remaining_grace_s(election)
+        assert device.has_receipt
+        if used_s > TWO_TERMS_S:
+            pytest.fail(f"the proof used {used_s:.1f} s of the grace, expected {TWO_TERMS_S} s")
