@@ -216,6 +216,7 @@ Models wrote every review here; none is an expert audit.
 - [Second walk-through: other browsers, systemd and saved files](reviews/second-walk-through.md)
 - [Review of the speed changes of 0.6.0](reviews/speed-changes-0.6.md)
 - [Fresh seeds and planted bugs for the standing cluster](reviews/standing-cluster-seeds.md)
+- [Seeds that were selected for recoveries](reviews/seeds-with-recoveries.md)
 - [Review of the standing cluster's secrecy and count](reviews/standing-cluster.md)
 - [Tenth review](reviews/tenth-review.md)
 - [Elections with trustees on real processes](reviews/trustees-on-real-processes.md)

@@ -18,7 +18,13 @@ from ruvera.election.deposit_entries import (
     SetReleased,
     SetRestored,
 )
-from ruvera.election.entries import SubtotalCommitted, Verdict, decode_entry, encode_entry
+from ruvera.election.entries import (
+    SubtotalCommitted,
+    Verdict,
+    VotingTicked,
+    decode_entry,
+    encode_entry,
+)
 from ruvera.ledger.deposits import DepositState
 from ruvera.ledger.pending_deposits import Check
 from ruvera.trustee.decisions import Decisions
@@ -359,3 +365,16 @@ def test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger(elect
     assert not list_entries(election, DepositsRecorded)
     assert election.ledger.servers_with_dropped_commits == {0}
     assert any(isinstance(error, ForkError) for error in host.exit_errors)
+
+
+def test_tick_of_a_live_period_between_two_samples_is_no_violation(election, monkeypatch):
+    """K537: the servers resumed voting, committed a tick and crashed within 0.22 s."""
+    with monkeypatch.context() as patch:
+        patch.setattr(election.time, "take_sample", lambda: None)
+        election.world.run_for(75)
+    assert len(list_entries(election, VotingTicked)) >= 3
+    monkeypatch.setattr(election.time, "_check_certified_ranges", lambda *_: None)
+    election.time.check_ticks()
+    election.time._live_commit_times_s.clear()
+    with pytest.raises(ViolationError, match="no server was live at the tick"):
+        election.time.check_ticks()

@@ -431,6 +431,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         self.ledger.attach_node(node)
         self.deposits.attach_node(node)
         self.losses.attach_node(node)
+        self.time.attach_node(node)
         node.context.machine.subscribe(self._handle_grace_end, GraceEnded)
         list_outages = node.clock.list_outages
         node.clock.list_outages = lambda: self.omit_skipped_time(list_outages())

@@ -48,10 +48,23 @@ class TimeMonitor:
         self._processes = WeakKeyDictionary()
         self._samples = []  # the true time, and the live processes
         self._quorum_samples = []  # `world.now_s`, and whether a quorum could take a deposit
+        # The true times at which a live server committed. Samples can miss a short live period.
+        self._live_commit_times_s = set()
         self._late_servers = set()
         self._last_admission_s = 0.0
         self._backlog_times_s = {}  # by honest server, when it last had a backlog
         election.world.schedule(SAMPLE_INTERVAL_S, self._sample_periodically)
+
+    def attach_node(self, node):
+        """Observe the commits of `node`."""
+        election, world = self._election, self._election.world
+
+        def record_commit():
+            if _is_voting_live(node):
+                self._live_commit_times_s.add(world.wall_time_origin_s + world.now_s)
+
+        if node.context.runtime.server_index not in election.malicious_servers:
+            node.context.machine.subscribe_commits(record_commit)
 
     def check_ticks(self):
         """Raise ViolationError for an outage or a live time that the samples contradict."""
@@ -64,11 +77,12 @@ class TimeMonitor:
             entry for _, entry, verdict in self._election.ledger.entries if verdict.is_accepted
         ]
         live_times_s = [time_s for time_s, processes in self._samples if processes]
+        all_times_s = [*live_times_s, *self._live_commit_times_s]
         for entry in entries:
             if isinstance(entry, VotingTicked) and entry.is_certain:
                 start_s = state.manifest.opens_at_s + entry.interval_index * PROMISED_RESOLUTION_S
                 end_s = start_s + PROMISED_RESOLUTION_S
-                if not any(start_s - TOLERANCE_S <= t <= end_s + TOLERANCE_S for t in live_times_s):
+                if not any(start_s - TOLERANCE_S <= t <= end_s + TOLERANCE_S for t in all_times_s):
                     raise ViolationError("outages", f"no server was live at the tick of {start_s}")
         self._check_outages(state)
         self._check_certified_ranges(state, live_times_s)
@@ -132,11 +146,7 @@ class TimeMonitor:
                 continue
             process = self._processes.setdefault(node, _Process(Counter(), world.now_s))
             state = node.context.state
-            is_open = state.phase is Phase.OPEN and state.grace_ended_index is None
-            if (
-                not (host.is_running and node.context.replica.is_live and is_open)
-                or state.is_grace_blocked
-            ):
+            if not (host.is_running and _is_voting_live(node)):
                 process.down_at_s = world.now_s
                 continue
             live_processes.append(process)
@@ -190,6 +200,12 @@ class TimeMonitor:
         ages_s = (now_s - time_s for time_s in self._backlog_times_s.values())
         honest_count = sum(age_s <= MAX_BACKLOG_AGE_S for age_s in ages_s)
         return honest_count + len(self._election.malicious_servers)
+
+
+def _is_voting_live(node):
+    state = node.context.state
+    is_open = state.phase is Phase.OPEN and state.grace_ended_index is None
+    return is_open and not state.is_grace_blocked and node.context.replica.is_live
 
 
 def _has_backlog(node):
