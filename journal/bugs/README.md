@@ -349,12 +349,14 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K536 | fixed, in the monitor: it took a snapshot of a dropped branch for new commits | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k536-snapshot-of-a-dropped-branch](k536-snapshot-of-a-dropped-branch.md) |
 | K537 | fixed, in the monitor: it missed a live period between two samples | test_excuses.py::test_tick_of_a_live_period_between_two_samples_is_no_violation | [seeds-with-recoveries](../reviews/seeds-with-recoveries.md) |
-| K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round | test_withholding_quorum.py | [k550-live-without-commits](k550-live-without-commits.md) |
+| K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round. Open (xfail): one that signs only occasional rounds delays a proof while the grace runs | test_withholding_quorum.py; xfail ::test_grace_pauses_while_a_server_signs_only_the_rounds_that_keep_the_ledger_live | [k550-live-without-commits](k550-live-without-commits.md) |
 | K570 | fixed: a cluster whose deals were all late was dissolved, which prolonged an overload | test_slow_deals.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
-| K573 | a limit: recorded fallbacks prolong an overload of shared cores | measured only | [starved-hosts](../decisions/starved-hosts.md) |
-| K600 | partly fixed: the retries of refused devices collapse an overloaded cluster | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
+| K573 | open (xfail; two attempts failed): recorded fallbacks prolong an overload of shared cores | xfail test_deposit_backlog.py::test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count[0.65] | [starved-hosts](../decisions/starved-hosts.md) |
+| K600 | partly fixed: the retries of refused devices collapse an overloaded cluster. Open (xfails): a short grace moves queued devices long before the close, and no rate bounds the resets | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end; xfail ::test_queued_devices_keep_their_gateways_long_before_the_close[30], tests/server/test_public_port.py::test_throttled_listener_resets_at_most_one_backlog_in_a_tick | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
 | K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |
+| K690 | open (xfail), no attempt: the event loop encodes each segment, so the largest set stalls a bare quorum's signers | xfail tests/node/test_evidence_segments.py::test_bare_quorum_encodes_a_segment_only_in_jobs | [erasure-coding](../decisions/erasure-coding.md#limits) |
+| K691 | a limit of the scan's cursor: `/readyz` does not wait for the check of earlier evidence | tests/node/test_scan_cursor.py::test_rows_below_the_cursors_are_repaired_after_the_readiness | [large-roll](../decisions/large-roll.md#up-to-readyz) |

@@ -57,3 +57,5 @@ An overload of up to twice the capacity is the likelier one, and a collapse lose
 - **With a short grace,** a queued device changes its gateway after 12 s and again after 36, since a false queue may only use a third of the grace. Those handshakes alone start the storm at 1.4 times the capacity.
   A longer timeout before the closing time would have to trust the device's clock (K465). The default grace allows 87 s.
 - **No rate bounds the resets themselves.** A small listen backlog would, but it [shuts out the readers](surge-goodput.md#readers-and-pages).
+
+Each has a [strict expected failure](../bugs/README.md). Ten queued devices open 30 connections in 60 s with a grace of 30 s, and ten with the default.

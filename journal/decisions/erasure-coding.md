@@ -99,7 +99,7 @@ A server that finds this now proposes each run of the rest as a new segment. The
 
 - A server that stops between the encoding and its fetch has no fragment until it returns. It counts as a lost disk meanwhile.
 - Lost evidence keeps `ruvera_evidence_backlog_seconds` rising, and so its alert firing.
-- At a bare quorum, the largest set stalls its five signers for a second, mostly to hash 400 MB.
+- At a bare quorum, the largest set stalls its five signers for a second, mostly to hash 400 MB (K690).
 - The threshold of a segment is never raised after the absent servers return.
 - Near a bare quorum the threshold is as low as 2, so segments shrink and may fall behind.
 - Each further faulty encoder in a row adds 6, 12, 24 and then 30 s.

@@ -47,6 +47,7 @@ The connected devices without a receipt fell from 294 to 12, which the late driv
 | Store a held deposit on a second server, unverified | Not built. It would make a deferral safe, and so permit either option. |
 
 A recorded fallback counts a member who leaves, and a deferred one may not. So the latency on a shared host stays worse than that of 0.5.0.
+The strict expected failure in `test_deposit_backlog.py` has 60 slow casts: all their fallbacks are recorded at a load of 0.65, and at most half may be.
 
 ## A region's loss near the capacity
 
