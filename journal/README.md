@@ -129,6 +129,7 @@ Models wrote every review here; none is an expert audit.
 - [Deposits and sets in the ledger](decisions/sets-in-the-ledger.md)
 - [One member at a time in a browser](decisions/shared-phone.md)
 - [A shorter manual](decisions/shorter-docs.md)
+- [Sessions and coordinators in workers](decisions/sessions-in-workers.md)
 - [Signatures over shares and proofs](decisions/signed-shares-and-proofs.md)
 - [Simulator design](decisions/simulator-design.md)
 - [Slow devices: separate queues, batches, or nothing](decisions/slow-devices.md)

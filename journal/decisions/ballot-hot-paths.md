@@ -74,7 +74,7 @@ so a job for each would gain nothing.
 
 `worker_scaling.sh 18000` on 32 idle cores, before these changes (23366ee8), gave 248, 229 and 246 ballots a second on one core, 380, 299 and 309 on two, and 362 and 376 on four; one run had no window.
 The devices' processes were saturated too, and one one-core run exited with 1 although all promises held; its log was not kept.
-**That is 1.5 times, and misses the target of 2.3.** The main process took 2.6 to 2.75 ms against 4.0 to 4.3 alone, and would have to take 1.8. Only sessions and coordinators in the workers could do that.
+**That is 1.5 times, and misses the target of 2.3.** The main process took 2.6 to 2.75 ms against 4.0 to 4.3 alone, and would have to take 1.8. We concluded that only sessions and coordinators in the workers could do that; [a later profile](sessions-in-workers.md) found a smaller change.
 
 ## What stands in the way
 

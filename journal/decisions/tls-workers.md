@@ -70,3 +70,4 @@ By `perf` it is 64% interpreter, 12% kernel and 9% Ed25519. By `py-spy`, at 200 
 | Outside any Python frame: the event loop, its reads and wake-ups | 25% |
 
 No stateless part of any size is left but the two signatures. The next step is a cluster's coordinator in a worker, which needs the ledger's events and a signing key there.
+[Sessions and coordinators in workers](sessions-in-workers.md) has that prototype, and the checks that have moved since.
