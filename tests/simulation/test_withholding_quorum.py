@@ -18,8 +18,8 @@ TWO_TERMS_S = 2 * (CERTIFICATE_TIMEOUT_S + MIN_PAUSE_S)
 
 
 @contextmanager
-def run_grace_in_bare_quorum(election, withheld_types):
-    """Yield 2 s before the closing time, and then run the election to its result."""
+def run_grace_in_bare_quorum(election, withheld_types, lead_s=2, result_timeout_s=300):
+    """Yield `lead_s` before the closing time, and then run the election to its result."""
     world, manifest = election.world, election.manifest
     election.wait_until_open()
     followers = [index for index in range(manifest.server_count) if index != election.find_leader()]
@@ -32,13 +32,13 @@ def run_grace_in_bare_quorum(election, withheld_types):
     )
     message_filter = world.message_filters[-1]
     world.run_for(5)
-    election.schedule_close(2)
+    election.schedule_close(lead_s)
     yield malicious_servers
     world.run_for(3 * GRACE_S)
     world.message_filters.remove(message_filter)
     for index in absent_servers:
         world.hosts[index].start()
-    election.wait_until(lambda: election.get_state().counts, 300, "result")
+    election.wait_until(lambda: election.get_state().counts, result_timeout_s, "result")
     election.wait_for_devices(election.devices)
 
 
@@ -79,10 +79,12 @@ def test_timely_member_who_connects_in_the_grace_is_counted_and_a_late_one_is_no
         assert election.get_state().ballot_count == RESERVE_SIZE + 1
 
 
+@pytest.mark.parametrize("lead_s", [2, 5])
 @pytest.mark.parametrize("is_withheld", [False, True])
-def test_member_who_casts_in_a_bare_quorum_at_the_close_is_counted(is_withheld):
+def test_member_who_casts_in_a_bare_quorum_at_the_close_is_counted(is_withheld, lead_s):
+    withheld_types = (UploadAttested,) if is_withheld else ()
     with SimulatedElection(seed=0, server_count=8, grace_s=GRACE_S) as election:
-        with run_grace_in_bare_quorum(election, (UploadAttested,) if is_withheld else ()):
+        with run_grace_in_bare_quorum(election, withheld_types, lead_s, result_timeout_s=200):
             (device,) = election.add_devices(1, rtt_ms=70.0)
         assert device.has_receipt and election.get_state().ballot_count == RESERVE_SIZE + 1
         assert len(get_holders(election, device)) == (4 if is_withheld else 5)
