@@ -194,6 +194,7 @@ Models wrote every review here; none is an expert audit.
 - [The independent check after the last fixes](reviews/final-independent-check.md)
 - [The independent check of the two-phase ledger](reviews/independent-check-0.4.md)
 - [Independent check of the promises](reviews/independent-check.md)
+- [The last changes of 0.6.0](reviews/last-changes-0.6.md)
 - [The last review of 0.6.0](reviews/last-review-0.6.md)
 - [Leads and smaller observations about the clients and pages](reviews/leads-clients.md)
 - [Leads of the ledger](reviews/leads-ledger.md)

@@ -233,7 +233,7 @@ Another model, which wrote none of them, read the following changes and ran thei
 ## The accepted weakenings are restored
 
 A model that wrote none of those changes narrowed each excuse to its documented limit. The new `recovery_monitor.py` records the facts at each recovery and deletion.
-`test_excuses.py` has the limit and the case next to it for each row of the first table. No narrowed excuse found a bug of the product. Nobody has checked this section's changes independently.
+`test_excuses.py` has the limit and the case next to it for each row of the first table. No narrowed excuse found a bug of the product. [Another model](last-changes-0.6.md#tests-and-monitors) checked this section's changes.
 
 | Excuse | It needed | It needs now | Reported by a test |
 | --- | --- | --- | --- |
