@@ -108,8 +108,12 @@ A gateway starts 0.6 s before its request, and only for a cast that has not deal
 | 12 servers on two saturated cores, 30 casts a second, three seeds: p50, s | 7.5; 11.6; 10.8 | 11.3; 8.8; 10.4 |
 | The same: server CPU for a ballot, ms | 50; 57; 55 | 54; 55; 53 |
 | The same: peer share | 0.97; 0.93; 0.96 | 0.90; 0.94; 0.90 |
-| `standing_targets`, rush: counted, and `stay_p99_s` | 2.68 to 2.79 s with other seeds | 1,822 of 1,822; 2.76 s |
-| `standing_targets`, 1,400 a minute | | 1,277 of 1,277; 2.34 s |
+| `standing_targets`, rush, seed 49002: counted, and `stay_p99_s` | 1,805 of 1,805; 2.63 s | 1,805; 2.61 s, and 9.2 s while another election shared its four cores |
+| The same, seed 49001 | | 1,822 of 1,822; 2.76 s |
+| 1,400 a minute, seeds 49001 and 49002 | | All counted; 2.34 and 2.54 s |
+| Starvation, seed 49001, on shared cores: counted of 817 | 807 | 812; 814 |
+
+The runs of `standing_targets` after the change also had the [three rules of the turnover](reserve-turnover.md#three-rules-by-the-traffic).
 
 **The costs.** With one server in a region, each roster waits for a round trip to the next region. A busy gateway's early request no longer shares the packet of its first heartbeat.
 A cast whose proof is 0.4 s late deposits exclusively, and so leaves the peer clusters, which explains the lower peer share on saturated cores. 200 servers were not measured.
