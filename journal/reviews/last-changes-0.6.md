@@ -69,7 +69,7 @@ One known issue became milder without a fix: 1% of the leaving members instead o
 
 | Commit | Tests | Result |
 | --- | --- | --- |
-| ddfce16e | `tests/compatibility`, with the fixtures of 0.6.0 | 121 passed |
+| ddfce16e and a71ab7a2 | `tests/compatibility`, with the fixtures of 0.6.0 | 121 passed |
 | c33c292d | Eleven files on excuses, deposits, jobs, barriers and the device, and the recovery with trustees | 190 passed, and K610 failed as expected |
 | c33c292d | The page's unit tests of deposits and of the status | 14 passed |
 | a71ab7a2, with the restored case | The bare quorum, the excuses and the turnover | 50 passed, and K550 failed as expected |
