@@ -17,6 +17,20 @@ The profiles of [a follower's second](../measurements/follower-second.md) and of
 Unless stated, times are from three cores of a 32-core EPYC with a load of up to 70. One build's cost for a cluster varied from 56 to 92 µs there, so the builds always ran at the same time.
 Real servers had the round interval of 200 servers.
 
+### Both kept changes on 200 processes
+
+7bda971f ran with and without them at the same time, on 16 idle cores each: `10000:30`, a close at 40 s, a grace of 10 s, and seeds 85001 to 85003. All counts were exact.
+
+| Three runs | Without | With |
+| --- | --- | --- |
+| Server CPU for a ballot, ms | 89.2, 88.2, 83.6 | 82.2, 82.2, 79.2 |
+| p50, s | 1.41, 1.30, 1.30 | 1.49, 1.28, 1.33 |
+| p99, s | 2.86, 2.47, 2.36 | 2.77, 2.57, 2.50 |
+| The result after the grace, s | 6.82, 6.20, 6.63 | 6.32, 5.35, 6.08 |
+
+That is about 29 s of CPU time a run, or by arithmetic 2 ms of the 46 to 50 in the documented run, which has more ballots. The receipt times differ in both directions.
+A first attempt, in which the cores waited 753 s for their host, timed out with both builds.
+
 ## Read barriers
 
 An HTTP answer that a later commit could reverse, such as "no result yet", needs every commit that is older than 1 s. Each server that was asked ran its own barrier of 2n messages.
