@@ -82,7 +82,17 @@ A `Cast` and the lobby read the ledger at every event, and stayed in the main pr
 ## Result
 
 With half a core for the main process, and 2.3 times the load on four cores, one core carried 122, 157 and 135 ballots a second, and four 432, 433 and 425. The workers were not throttled, so this is an upper estimate.
-**Only `benchmarks/worker_scaling.sh` on 32 idle cores can show the target.** [The performance page](../../docs/performance.md) has its latest figure.
+
+`benchmarks/worker_scaling.sh 18000` ran twice on 32 idle cores, at 456cdb45. All promises held. The commit before the changes was not run again.
+
+| Cores | Ballots a second | Main process, ms a ballot | Workers |
+| --- | --- | --- | --- |
+| 1 | 268, 270 | 3.71, 3.69 | |
+| 2 | 313, 383 | 2.62, 2.14 | 3.00, 2.58 |
+| 4 | 572, 588 | 1.54, 1.52 | 3.49, 3.27 |
+
+**That is 2.14 and 2.18 times, and misses the target of 2.3.** The main process used 0.89 of a core, and its CPU time would allow 2.4. The devices' processes were saturated, and up to 5 s late in the runs on four cores,
+so they may have limited it. In the main process, the rest is the state machines of the profile above, which read the ledger.
 
 **Faults.** Four servers with two job workers and a TLS worker each took 11,000 casts a minute, while 30 workers were killed or paused. All promises held, and every connected honest device had a receipt.
 `tests/end_to_end/test_workers.py` repeats this at a lower rate, and `tests/simulation/test_batched_replies.py` delays the jobs beyond the stages' timeouts.
