@@ -13,9 +13,8 @@ from ruvera.consensus.read_barrier import (
     BarrierRequest,
 )
 from ruvera.consensus.recent_commits import COMMIT_REPORT_TIMEOUT_S, CommitReport, CommitRequest
-from ruvera.consensus.witnesses import select_witnesses
 from ruvera.crypto.merkle import EMPTY_ROOT
-from tests.support.replicas import start_cluster
+from tests.support.replicas import list_readers, list_witnesses, start_cluster
 
 SERVER_COUNT = 25
 FAILURE_TIMEOUT_S = 2 * COMMIT_REPORT_TIMEOUT_S + BARRIER_INTERVAL_S + BARRIER_TIMEOUT_S + 0.1
@@ -24,14 +23,6 @@ FAILURE_TIMEOUT_S = 2 * COMMIT_REPORT_TIMEOUT_S + BARRIER_INTERVAL_S + BARRIER_T
 @pytest.fixture
 def cluster():
     return start_cluster(SERVER_COUNT)
-
-
-def list_witnesses(cluster):
-    return select_witnesses(cluster.get_context(cluster.find_leader()))
-
-
-def list_readers(cluster):
-    return [index for index in cluster.list_followers() if index not in list_witnesses(cluster)]
 
 
 def confirm_commits(cluster, server, duration_s, max_age_s=BARRIER_INTERVAL_S):

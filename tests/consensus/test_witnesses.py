@@ -11,9 +11,8 @@ from ruvera.consensus.witnesses import (
     REPORT_TIMEOUT_S,
     WitnessReport,
     WitnessRequest,
-    select_witnesses,
 )
-from tests.support.replicas import start_cluster
+from tests.support.replicas import list_readers, list_witnesses, start_cluster
 
 SERVER_COUNT = 25
 
@@ -21,14 +20,6 @@ SERVER_COUNT = 25
 @pytest.fixture
 def cluster():
     return start_cluster(SERVER_COUNT)
-
-
-def list_witnesses(cluster):
-    return select_witnesses(cluster.get_context(cluster.find_leader()))
-
-
-def list_readers(cluster):
-    return [index for index in cluster.list_followers() if index not in list_witnesses(cluster)]
 
 
 def confirm_branch(cluster, server, duration_s):

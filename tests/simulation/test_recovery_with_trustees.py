@@ -3,13 +3,17 @@
 import pytest
 
 from ruvera.api.mirror_messages import MirrorUpload
-from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.consensus.startup.trustee_offers import TrusteeSignature, compute_offer_digest
 from ruvera.election.deposit_entries import SetRestored
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.errors import VerificationError
 from tests.simulation.harness.observers import list_entries
-from tests.simulation.harness.recovery_steps import add_depositors, create_snapshots, resume_voting
+from tests.simulation.harness.recovery_steps import (
+    add_depositors,
+    create_snapshots,
+    resume_voting,
+    start_recovery,
+)
 
 TOKEN = bytes(32)
 
@@ -22,16 +26,7 @@ def election(standing_election):
     add_depositors(election, 12)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     election.world.run_for(2)
-    for trustee in election.trustees:
-        trustee.crash()
-    election.world.message_filters.remove(election.ledger._check_message)
-    election.ledger.__init__(election.world, election.manifest)
-    for host in election.world.hosts:
-        election.crash_server(host.index)
-        host.restore_disk(snapshots[host.index])
-        record_recovery_consent(host.disk, election.manifest, may_discard_commits=True)
-    for host in election.world.hosts:
-        host.start()
+    start_recovery(election, snapshots, are_trustees_waived=False)
     election.world.run_for(1)
     return election
 

@@ -11,6 +11,7 @@ from ruvera.consensus.relay import RELAY_GROUP_SIZE
 from ruvera.consensus.replica import Replica
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.consensus.store import LedgerStore, initialize_storage
+from ruvera.consensus.witnesses import select_witnesses
 from ruvera.election.checkpoint import Checkpoint, is_valid_checkpoint, unpack_signatures
 from ruvera.runtime import Runtime, Storage
 from ruvera.serialization import Record, encode
@@ -317,6 +318,16 @@ def start_cluster_with_malicious_leader(server_count: int, seed: int = 0) -> Rep
     leader = cluster.find_leader()
     cluster.attacks = {leader: cluster.attacks[leader]}
     return cluster
+
+
+def list_witnesses(cluster: ReplicaCluster) -> list[int]:
+    """Return the witnesses that the leader selects."""
+    return select_witnesses(cluster.get_context(cluster.find_leader()))
+
+
+def list_readers(cluster: ReplicaCluster) -> list[int]:
+    """Return the followers that are no witnesses."""
+    return [index for index in cluster.list_followers() if index not in list_witnesses(cluster)]
 
 
 def _start_all_servers(cluster: ReplicaCluster) -> None:

@@ -17,8 +17,8 @@ def create_snapshots(election):
     return [host.disk.create_snapshot() for host in election.world.hosts]
 
 
-def recover_from_snapshots(election, snapshots, should_resume=True):
-    """Stop everything, and recover the servers without the trustees."""
+def start_recovery(election, snapshots, are_trustees_waived):
+    """Stop everything, and start each server on its snapshot, with its consent to a recovery."""
     for trustee in election.trustees:
         trustee.crash()
     # The monitor starts again, and then checks the recovered branch alone.
@@ -27,9 +27,16 @@ def recover_from_snapshots(election, snapshots, should_resume=True):
     for host in election.world.hosts:
         election.crash_server(host.index)
         host.restore_disk(snapshots[host.index])
-        record_recovery_consent(host.disk, election.manifest, True, are_trustees_waived=True)
+        record_recovery_consent(
+            host.disk, election.manifest, True, are_trustees_waived=are_trustees_waived
+        )
     for host in election.world.hosts:
         host.start()
+
+
+def recover_from_snapshots(election, snapshots, should_resume=True):
+    """Stop everything, and recover the servers without the trustees."""
+    start_recovery(election, snapshots, are_trustees_waived=True)
     nodes = election.list_honest_nodes()
     election.wait_until(
         lambda: all(node.context.state.recoveries for node in nodes), 90, "recovery"
