@@ -165,6 +165,8 @@ Models wrote every review here; none is an expert audit.
 
 - [Baseline](measurements/baseline.md)
 - [The first steps on capacity, together](measurements/capacity-first-steps.md)
+- [Each capacity change of 0.6.0, and its gain by itself](measurements/capacity-gains.md)
+- [The regression of 0.5.0, by ablation](measurements/regression-0.5.md)
 - [Eight servers: 0.4.0 against 0.3.0 and the baseline](measurements/comparison-0.4.md)
 - [Eight servers: 0.3.0 against 0.2.0 and the baseline](measurements/eight-server-comparison.md)
 - [Fault scenarios on real processes](measurements/fault-scenarios.md)

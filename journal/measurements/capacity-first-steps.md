@@ -1,7 +1,7 @@
 # The first steps on capacity, together
 
 Paced rounds, MACs, the appended log, batched listeners and erasure-coded evidence, against f6776e8. [Performance](../../docs/performance.md) has the commands and every run.
-Each decision has its change's gain by itself, measured on a busy machine: [rounds](../decisions/round-pacing.md), [log](../decisions/append-only-log.md),
+[One table](capacity-gains.md) has every gain. Each decision has its change's gain by itself, measured on a busy machine: [rounds](../decisions/round-pacing.md), [log](../decisions/append-only-log.md),
 [application](../decisions/batch-application.md), [evidence](../decisions/erasure-coding.md), [workers](../decisions/worker-processes.md).
 
 | Check | f6776e8 | Then | Target |
