@@ -7,6 +7,8 @@ import pytest
 from ruvera.consensus.startup.mirror_offers import MIRROR_WAIT_S
 from ruvera.protocol.evidence import verify_evidence
 from ruvera.trustee.http_network import TRANSFER_TIMEOUT_S
+from tests.simulation.harness.election import RESERVE_SIZE
+from tests.simulation.harness.final_checks import finish_election, wait_for_receipts_or_deposits
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.mirrors import SimulatedMirror
 from tests.simulation.harness.violations import ViolationError
@@ -32,6 +34,15 @@ def verify_subtotals(election, expected_ballot_count):
         evidence = fetch_evidence(election, 0, entry)
         verify_evidence(election.manifest, key, entry.subtotal, evidence, electorate)
     assert not any(node.evidence_repair.missing_clusters for node in election.list_honest_nodes())
+
+
+def replace_lost_reserve(election):
+    """Refill the reserve, whose shares no mirror stores, so that later casts form peer clusters."""
+    context = election.list_honest_nodes()[0].context
+    assert context.count_usable_reserve() == 0
+    wait_for_receipts_or_deposits(election, election.add_devices(RESERVE_SIZE, rtt_ms=70), 30)
+    election.world.run_for(2)
+    assert context.count_usable_reserve() == RESERVE_SIZE
 
 
 @pytest.mark.parametrize("slice_bytes", [1, 2**18])
@@ -65,9 +76,27 @@ def test_key_directories_and_a_mirror_restore_the_election(election, mirror, ind
     for host in election.world.hosts:
         host.wipe_disk()
     recover_servers(election, indexes)
+    replace_lost_reserve(election)
     cast_ballots(election)
     election.world.run_for(60)
     verify_subtotals(election, 2 * BALLOT_COUNT)
+
+
+@pytest.mark.usefixtures("short_slices")
+@pytest.mark.parametrize("indexes", [range(5), range(4)])
+def test_first_voters_after_a_restoration_from_a_mirror_are_counted(election, mirror, indexes):
+    """K538: they replace the lost reserve, so a set counts them, not a peer cluster."""
+    cast_ballots(election)
+    crash_servers(election)
+    for host in election.world.hosts:
+        host.wipe_disk()
+    recover_servers(election, indexes)
+    devices = election.add_devices(BALLOT_COUNT, rtt_ms=70)
+    wait_for_receipts_or_deposits(election, devices, timeout_s=120)
+    start_servers(election, set(range(5)) - set(indexes))
+    # The trustees request the lost reserve's shares for five minutes before they delete it.
+    assert finish_election(election, timeout_s=400) == {"dropped": RESERVE_SIZE}
+    assert election.get_state().ballot_count == 2 * BALLOT_COUNT
 
 
 def test_outdated_mirror_does_not_replace_the_decision_to_discard_commits(election, mirror):
@@ -207,6 +236,7 @@ def test_recovery_on_empty_directories_returns_to_a_stopped_mirrors_ledger(elect
         host.wipe_disk()
     recover_servers(election, may_discard_commits=True)
     assert election.get_state().ballot_count == BALLOT_COUNT
+    replace_lost_reserve(election)
     cast_ballots(election)
     mirror.wait_until_current()
     assert not mirror.mirror.get_status().dropped_entry_count
