@@ -349,6 +349,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K535 | fixed: a recovered gateway proved lost deposits during its first search | test_lost_deposits.py::test_recovered_gateway_proves_no_deposit_before_it_has_found_the_shares | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K536 | fixed, in the monitor: it took a snapshot of a dropped branch for new commits | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k536-snapshot-of-a-dropped-branch](k536-snapshot-of-a-dropped-branch.md) |
 | K537 | fixed, in the monitor: it missed a live period between two samples | test_excuses.py::test_tick_of_a_live_period_between_two_samples_is_no_violation | [seeds-with-recoveries](../reviews/seeds-with-recoveries.md) |
+| K538 | fixed, in the tests: they expected peer clusters after the loss of the reserve | test_repair.py::test_first_voters_after_a_restoration_from_a_mirror_are_counted | [k538-receipts-after-a-lost-reserve](k538-receipts-after-a-lost-reserve.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round. Open (xfail): one that signs only occasional rounds delays a proof while the grace runs | test_withholding_quorum.py; xfail ::test_grace_pauses_while_a_server_signs_only_the_rounds_that_keep_the_ledger_live | [k550-live-without-commits](k550-live-without-commits.md) |
 | K570 | fixed: a cluster whose deals were all late was dissolved, which prolonged an overload | test_slow_deals.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
