@@ -187,3 +187,6 @@ In run I, over 1% of the casts of second 73 waited 59 s for a set.
   A ballot takes 18 ms there against the limit's 10, and [no function has over 3%](../decisions/ballot-hot-paths.md#what-stands-in-the-way) of it. Neither rate was held for minutes.
 - **At 40,000 a minute, 29 ms a ballot** are mostly [each follower's 85 wake-ups a second](follower-second.md#what-stands-in-the-way).
 - **Casts whose gateway is killed** need [a second cluster](../decisions/failover-waits.md#what-stands-in-the-way) if their round trip exceeds 0.35 s.
+
+**The fifth question.** Each roster now waits for the proof of its joins, and a gateway accepts more devices in an overload. Do the targets that were met still hold,
+and what happens at 500,000 a minute until 3,000,000 are stored, with the default grace?
