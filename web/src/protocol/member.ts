@@ -54,11 +54,9 @@ export async function createSeat(
   const joinId = computeJoinId(manifest.digest, attempt.join.header);
   const position = 1 + joinIds.findIndex((item) => equalBytes(item, joinId));
   if (position === 0) throw new VerificationError("the roster does not contain this device's join");
+  await verifyMembers(manifest, roster, joinIds);
   const joinKeys = packJoinKeys(roster.members.map((member) => member.header));
-  await Promise.all([
-    verifyMembers(manifest, roster, joinIds),
-    verifyReserveProof(manifest, joinKeys, roster.reserveProof),
-  ]);
+  await verifyReserveProof(manifest, joinKeys, roster.reserveProof);
   const pairSecrets = await derivePairSecrets(secrets.subarray(0, SEED_SIZE), roster);
   const pairKeys = derivePairKeys(pairSecrets, cluster.clusterId, position);
   const exchange = new ShareExchange(election, { cluster, position, pairKeys });
