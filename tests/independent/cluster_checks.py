@@ -1,11 +1,15 @@
 """Checks of the rules for devices and clusters. Like `checks`, they import no product code."""
 
+import struct
 from collections import Counter, defaultdict
+from functools import cache
 from math import ceil
 
 from tests.independent.public_record import hash_fields, is_signature_valid
 
 MAX_RESERVATION_COUNT = 3
+PACKED_SIGNATURE = struct.Struct(">H64s")
+PACKED_JOIN_KEY = struct.Struct(">I32s")
 
 
 def list_released_clusters(frames):
@@ -68,6 +72,38 @@ def check_peer_sums(history, record):
         cluster_id, voter_indexes = entry.fields[0][:2]
         if any((cluster_id, index) not in dealers for index in voter_indexes):
             yield f"entry {entry.index} counts a voter who sent no deal in its cluster"
+
+
+def check_reserve_proofs(history, record):
+    """A device deals or makes a fallback only after f + 1 servers have signed its join."""
+
+    @cache
+    def list_proven_joins(proof, join_keys):
+        if len(proof) % PACKED_SIGNATURE.size or len(join_keys) % PACKED_JOIN_KEY.size:
+            return set()
+        signatures = PACKED_SIGNATURE.iter_unpack(proof)
+        if record.count_signers(signatures, "reserve", join_keys) <= record.fault_limit:
+            return set()
+        return set(PACKED_JOIN_KEY.iter_unpack(join_keys))
+
+    for (voter_index, _), frames in group_frames_by_device(history).items():
+        join, proven_joins, has_seat = None, set(), False
+        for frame in frames:
+            if frame.tag == "hello":
+                join = (voter_index, frame.sample)
+            elif frame.tag in ("roster", "deposit_request"):
+                joins = list_proven_joins(frame.reserve_proof, frame.join_keys)
+                proven_joins |= joins
+                has_seat |= frame.tag == "roster" and join in joins
+            elif frame.tag == "deal" and join not in proven_joins:
+                yield f"voter {voter_index} dealt without a reserve proof of its join"
+            elif (
+                frame.tag == "deposit"
+                and not frame.is_exclusive
+                and not has_seat  # Such a device makes its fallback from a new join.
+                and (voter_index, frame.sample) not in proven_joins
+            ):
+                yield f"voter {voter_index} made a fallback without a reserve proof of its join"
 
 
 def check_share_storage(history, _record):
@@ -144,6 +180,7 @@ def check_evidence(history, record):
 CLUSTER_CHECKS = (
     check_equivocation,
     check_peer_sums,
+    check_reserve_proofs,
     check_share_storage,
     check_aborts,
     check_reservations,

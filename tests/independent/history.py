@@ -8,7 +8,8 @@ from msgspec import Struct
 class Frame(Struct):
     """A device's frame. `positions` is a certificate's set, or the voter's own in a roster.
 
-    `sample` is a hello's join key, a confirm's signature, or 16 bytes of a deal's encrypted shares.
+    `sample` is the join key of a hello or a deposit, a confirm's signature, or 16 bytes of a deal's
+    encrypted shares. `reserve_proof` and `join_keys` are those of a roster or a deposit request.
     """
 
     time_s: float
@@ -20,6 +21,8 @@ class Frame(Struct):
     sample: bytes = b""
     exposure_count: int = 0
     is_exclusive: bool = False
+    reserve_proof: bytes = b""
+    join_keys: bytes = b""
 
 
 class Cast(Struct):

@@ -125,6 +125,22 @@ async def restore_all_across_recovery(election):
     await report_seen_checkpoints(election, {"included"})
 
 
+@register_mirror_scenario(load_s=0.01, close_s=45)
+async def restore_deposits_without_shares(election):
+    """The mirror restores the entries of deposits whose shares only the connected devices have."""
+    await asyncio.gather(*(trustee.wipe_disk() for trustee in election.trustees))
+    for time_s in (*range(16), *range(20, 44, 4)):
+        election.schedule_voter(time_s)
+    await election.sleep_until(18)
+    await kill_servers_once_mirrored(election)
+    await asyncio.gather(*(server.wipe_disk() for server in election.servers))
+    election.history.faults.append((time.time(), "recover"))
+    await recover_servers(election, election.servers, "--without-trustees")
+    await election.wait_for_json(election.servers[0], "/readyz")
+    await election.start_servers(election.trustees)
+    await resume_voting(election, election.servers[0])
+
+
 async def roll_back_without_mirror(election):
     """Lose 30 casts that the stopped mirror has, and return all that have a receipt or are lost."""
     history, (leader, _) = election.history, await election.find_leader()

@@ -136,6 +136,21 @@ async def lose_all_disks_with_pending_deposits(election):
     await resume_voting(election, election.servers[0])
 
 
+@register_short_scenario(load_s=0.01, close_s=35, questions=REFERENCE)
+async def supply_deposits_from_one_trustee(election):
+    """One trustee has the only copies of the deposits, and two empty ones join the recovery."""
+    await asyncio.gather(*(trustee.wipe_disk() for trustee in election.trustees[1:]))
+    schedule_leaving_members(election, 28, 1.2, is_entitled=False)
+    election.schedule_voter(30)  # The checks need one receipt.
+    await election.sleep_until(38)
+    await asyncio.gather(*(server.wipe_disk() for server in election.servers))
+    await election.trustees[0].kill()
+    await election.start_servers(election.trustees[:3])
+    election.history.faults.append((time.time(), "recover"))
+    await recover_servers(election, election.servers)
+    await resume_voting(election, election.servers[0])
+
+
 @register_short_scenario(load_s=0.01, close_s=35)
 async def restore_all_after_members_left(election):
     """The snapshots precede most deposits, and return after the closing time."""

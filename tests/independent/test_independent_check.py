@@ -158,6 +158,11 @@ def generate_corruptions(history):
     yield "peer_sums", "no deal", no_cluster
     yield "peer_sums", "2 peer sums", add_frames(end_s, ("release", b""))
     yield "peer_sums", "exclusive", add_frames(end_s, ("deposit", None, [], b"", 0, True))
+    for fields in ({"reserve_proof": b""}, {"sample": bytes(32)}):
+        frames = [replace(frame, **fields) for frame in cast.frames]
+        yield "reserve_proofs", "dealt without", add_cast(began_s=0, frames=frames)
+    fallback = [Frame(end_s, "", True, "deposit")]
+    yield "reserve_proofs", "fallback without", add_cast(began_s=0, frames=fallback)
     yield "share_storage", "contains", replace(history, files_with_shares=["server.log"])
     abort = encode_row("cluster_aborted", b"", [[b"", []], []], [], [])
     yield "aborts", "f + 1 statements", append_row(abort)

@@ -72,11 +72,19 @@ class RecordingConnection:
                 record.sample = frame.shares[:16]
             elif isinstance(frame, frames.Deposit):
                 record.is_exclusive = frame.public.is_exclusive
+                record.sample = frame.public.join.header.signing_key
+            elif isinstance(frame, frames.DepositRequest):
+                record.reserve_proof, record.join_keys = frame.reserve_proof, frame.join_keys
             elif isinstance(frame, frames.Confirm):
                 record.sample = frame.signature
             elif isinstance(frame, frames.Certificate):
                 record.positions = list(frame.positions)
             elif isinstance(frame, frames.Roster):
+                record.reserve_proof = frame.reserve_proof
+                record.join_keys = b"".join(
+                    member.header.voter_index.to_bytes(4) + member.header.signing_key
+                    for member in frame.members
+                )
                 record.positions = [
                     position
                     for position, member in enumerate(frame.members, 1)
