@@ -16,3 +16,4 @@
 - **What a fix needs.** The source must pace its answers by what its uplink has delivered, or send them with a lower priority than the ledger's messages. Both need a new transport
   interface or a new message, so neither was built for 0.5.0.
 - **Test.** `test_repair_from_one_source_leaves_a_bare_quorum_live` in `tests/node/test_evidence_repair.py` is expected to fail at 50 kB/s.
+  At 125 kB/s, 2 of 18 seeds still fail after [K551](k551-repair-concurrency-grows.md). Seed 3 of `test_repair_backs_off_from_a_congested_source_of_a_bare_quorum` is one.

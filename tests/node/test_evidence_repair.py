@@ -7,6 +7,7 @@ from ruvera.node.evidence.fetcher import REQUEST_TIMEOUT_S
 from ruvera.node.evidence.holders import HolderDirectory
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
 from ruvera.node.evidence.repair import HOLDER_LOSS_TIMEOUT_S, RESCAN_DELAY_S
+from ruvera.node.evidence.segment_messages import CheckSegment
 from ruvera.node.lobby import placement
 from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.protocol.evidence import verify_evidence
@@ -191,21 +192,7 @@ def test_repair_over_slow_links_fetches_each_copy_once():
         assert len(copy_ids) == len(set(copy_ids)) > 10
 
 
-@pytest.mark.parametrize(
-    "uplink_bytes_per_s",
-    [
-        125_000,
-        pytest.param(
-            50_000,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="K271: a source does not limit the evidence that it sends",
-            ),
-        ),
-    ],
-)
-def test_repair_from_one_source_leaves_a_bare_quorum_live(election, uplink_bytes_per_s):
+def verify_liveness_during_repair(election, uplink_bytes_per_s):
     for _ in range(30):
         commit_subtotal(election)
     world, quorum = election.world, election.manifest.quorum
@@ -225,6 +212,25 @@ def test_repair_from_one_source_leaves_a_bare_quorum_live(election, uplink_bytes
         pytest.fail(f"the repair stopped the ledger for {outage_s} s")
 
 
+XFAIL_K271 = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K271: a source does not limit the evidence that it sends",
+)
+
+
+@pytest.mark.parametrize("uplink_bytes_per_s", [125_000, pytest.param(50_000, marks=XFAIL_K271)])
+def test_repair_from_one_source_leaves_a_bare_quorum_live(election, uplink_bytes_per_s):
+    verify_liveness_during_repair(election, uplink_bytes_per_s)
+
+
+@pytest.mark.parametrize("seed", [6, pytest.param(3, marks=XFAIL_K271)])
+def test_repair_backs_off_from_a_congested_source_of_a_bare_quorum(seed):
+    with SimulatedElection(seed=seed, server_count=9) as election:
+        election.wait_until_open()
+        verify_liveness_during_repair(election, 125_000)
+
+
 def delete_other_copies(election, entry):
     """Leave the copy of one holder that is not the leader. Return it and another holder."""
     source, holder = [item for item in entry.holders if item != election.find_leader()][:2]
@@ -242,7 +248,8 @@ def test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down(elec
     def drop_response(sender, _receiver, message):
         if isinstance(message, EvidenceRequest):
             requests.append(message)
-        return sender != source.index or not isinstance(message, EvidenceResponse)
+        # As a segment's encoder, the source would also send its copy in CheckSegment.
+        return sender != source.index or not isinstance(message, EvidenceResponse | CheckSegment)
 
     election.world.message_filters.append(drop_response)
     repair = restart_without_evidence(election, holder.index)

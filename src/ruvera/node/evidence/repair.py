@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from math import inf
 
 from ruvera.election.entries import SubtotalCommitted
 from ruvera.net.concurrency_limit import ConcurrencyLimit
@@ -26,6 +27,8 @@ FIRST_SCAN_SUBTOTALS_PER_TICK = 4000
 MAX_CONCURRENT_FETCH_COUNT = 64
 # Their responses fit into the send buffer of one holder.
 MAX_CONCURRENT_FETCH_BYTES = 8 * 2**20
+# In a bare quorum, the number of concurrent fetches only decreases for this time after a late one.
+CONGESTION_BACKOFF_S = ROUND_TIMEOUT_S / 4
 HOLDER_LOSS_TIMEOUT_S = ROUND_TIMEOUT_S
 # A server that is live for less, as in a crash loop, does not restart that timeout.
 MIN_UPTIME_S = HOLDER_LOSS_TIMEOUT_S / 3
@@ -69,6 +72,7 @@ class EvidenceRepair:
         fitting_count = count_clusters_within(context.manifest, MAX_CONCURRENT_FETCH_BYTES)
         self._max_fetch_count = min(MAX_CONCURRENT_FETCH_COUNT, fitting_count)
         self._fetch_limit = ConcurrencyLimit(self._max_fetch_count)
+        self._backoff_end_s = -inf
         self._is_scan_successful = False
         # On the runtime's clock, and None while the ledger is live.
         self._outage_scan_s: float | None = None
@@ -241,18 +245,26 @@ class EvidenceRepair:
         def store_copy(evidence: bytes | None) -> None:
             self._requested_bytes -= max_bytes
             if evidence is None:
-                self._fetch_limit.record_download(
-                    search.pending_servers.isdisjoint(context.replica.live_servers)
-                )
+                self._record_fetch(search.pending_servers.isdisjoint(context.replica.live_servers))
                 self._record_failure(search)
                 return
-            self._fetch_limit.record_download(context.runtime.get_monotonic_s() <= due_s)
+            self._record_fetch(context.runtime.get_monotonic_s() <= due_s)
             parts = decode_evidence(evidence)
             self._store_copy(cluster_id, parts.draft, parts.completion)
 
         self._fetching_clusters.add(cluster_id)
         self._requested_bytes += max_bytes
         search = self._fetcher.fetch(entry, store_copy)
+
+    def _record_fetch(self, is_timely: bool) -> None:
+        """Back off in a bare quorum, where one source's congested uplink stops the ledger.
+
+        Fast answers of other servers and of the segment cache do not show that it has drained.
+        """
+        context, now_s = self._context, self._context.runtime.get_monotonic_s()
+        if not is_timely and len(context.replica.live_servers) <= context.manifest.quorum:
+            self._backoff_end_s = now_s + CONGESTION_BACKOFF_S
+        self._fetch_limit.record_download(is_timely and now_s >= self._backoff_end_s)
 
     def _store_copy(self, cluster_id: bytes, draft: bytes, completion: bytes) -> None:
         self.missing_clusters.discard(cluster_id)
