@@ -351,6 +351,8 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K537 | fixed, in the monitor: it missed a live period between two samples | test_excuses.py::test_tick_of_a_live_period_between_two_samples_is_no_violation | [seeds-with-recoveries](../reviews/seeds-with-recoveries.md) |
 | K538 | fixed, in the tests: they expected peer clusters after the loss of the reserve | test_repair.py::test_first_voters_after_a_restoration_from_a_mirror_are_counted | [k538-receipts-after-a-lost-reserve](k538-receipts-after-a-lost-reserve.md) |
 | K550 | fixed: the grace ran while a server of a bare quorum acknowledged heartbeats, but signed no round. Open (xfail): one that signs only occasional rounds delays a proof while the grace runs | test_withholding_quorum.py; xfail ::test_grace_pauses_while_a_server_signs_only_the_rounds_that_keep_the_ledger_live | [k550-live-without-commits](k550-live-without-commits.md) |
+| K551 | fixed: repair raised its concurrency while it congested a bare quorum; K271 remains | test_evidence_repair.py::test_repair_backs_off_from_a_congested_source_of_a_bare_quorum | [k551-repair-concurrency-grows](k551-repair-concurrency-grows.md) |
+| K552 | fixed, in the test: its silent source sent its copy as the encoder of a segment | test_evidence_repair.py::test_server_is_ready_without_a_copy_only_once_its_silent_source_is_down | [k551-repair-concurrency-grows](k551-repair-concurrency-grows.md) |
 | K570 | fixed: a cluster whose deals were all late was dissolved, which prolonged an overload | test_slow_deals.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
