@@ -31,7 +31,7 @@ from tests.compatibility.meeting import (
 )
 from tests.compatibility.servers import TRUSTEE_NAMES, start_servers, start_trustees
 
-pytestmark = pytest.mark.parametrize("release", ["release-0.6.0"])
+pytestmark = pytest.mark.parametrize("release", ["release-0.6.0", "release-0.6.0-rc1"])
 
 
 def extract_meeting(release, phase):
