@@ -27,7 +27,7 @@ def plot_percentiles(file_name: str, x_column: str, marker: str) -> Axes:
 
 def main() -> None:
     axes = plot_percentiles("load.csv", "ballots_per_minute", "o")
-    axes.set(xlabel="Offered ballots a minute", ylim=(0, 14))
+    axes.set(xlabel="Offered ballots a minute", ylim=(0, 10))
     axes.legend()
     axes.figure.savefig(IMAGE_DIRECTORY / "latency-by-load.png")
 

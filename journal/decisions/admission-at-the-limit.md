@@ -54,6 +54,7 @@ An overload of up to twice the capacity is the likelier one, and a collapse lose
 
 ## What remains
 
+- **On 200 machines** with this change and the default grace, 1.35 times the capacity [still collapsed](../measurements/where-the-time-goes.md#with-a-proof-for-each-join), after three minutes. No run had the default grace without it.
 - **With a short grace,** a queued device changes its gateway after 12 s and again after 36, since a false queue may only use a third of the grace. Those handshakes alone start the storm at 1.4 times the capacity.
   A longer timeout before the closing time would have to trust the device's clock (K465). The default grace allows 87 s.
 - **No rate bounds the resets themselves.** A small listen backlog would, but it [shuts out the readers](surge-goodput.md#readers-and-pages).

@@ -190,3 +190,34 @@ In run I, over 1% of the casts of second 73 waited 59 s for a set.
 
 **The fifth question.** Each roster now waits for the proof of its joins, and a gateway accepts more devices in an overload. Do the targets that were met still hold,
 and what happens at 500,000 a minute until 3,000,000 are stored, with the default grace?
+
+## With a proof for each join
+
+Runs N to Q were at a71ab7a2, on a sixth set of machines with a median loop of 92 to 96 ms, and 46 device hosts. [Run M](../decisions/admission-at-the-limit.md) had used a fifth.
+[Performance](../../docs/performance.md#200-machines) has their traces and figures: N is the rise, O the reference ballot, P the overload and Q the steps.
+
+| Run Q, casts a minute | 39,000 | 297,000 | 357,000 |
+| --- | --- | --- | --- |
+| **Typical cast, s** (limit 0.42) | **1.22** | 2.00 | 2.08 |
+| **Slowest 1%, s** | **2.07** | 3.39 | 8.70; 3.77 without a late device host |
+| Last, s | 28 | 35 | 45 |
+| A typical cast waits for a roster, ms | 187 | 477 | 492 |
+| for all deals and the reservation's commit | 417 | 569 | 631 |
+| for all confirmations | 173 | 213 | 211 |
+| for all releases, the evidence and the commit | 440 | 732 | 734 |
+| The least busy 90% of servers: computing; network; waiting for their hosts; idle | 11; 11; 6; 73% | 39; 19; 7; 35% | 42; 19; 6; 33% |
+| Idle: the busiest 10%; the leader | 46%; 50% | 14%; 51% | 15%; 52% |
+
+- **Two targets that the faster machines had met are missed:** a p99 of 1.9 s at 40,000 a minute (2.07), and of 3 s for the reference ballot (3.12). Runs F and H, on machines as slow as these, had 1.96 and 3.43.
+  The typical cast is 0.08 s slower than in run F, in every step. We did not separate the machines from the proof's exchange, which virtual time puts at 0.03 s of the p99.
+- **The reserve's members wait 28 to 48 s instead of 160,** but more of them wait, so p99.9 is 19 s instead of 2.5.
+- Run O's servers needed 65 s for the first check of the roll and the key, and had 59. Its devices began about 10 s late, and those casts had a p99 of 56 s.
+
+| Run P, seconds of 500,000 a minute | 6 to 30 | 30 to 54 | 78 to 102 | 126 to 150 | 174 to 198 | 198 to 214 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stored a minute | 375,000 | 252,000 | 195,000 | 185,000 | 84,000 | Under 20,000 |
+| Queued devices at the end | 61,000 | 129,000 | 343,000 | 575,000 | 815,000 | 787,000 |
+| Packets a second, for a server | 2,200 | 2,500 | 2,700 | 2,900 | 3,800 | 4,400 |
+
+The leader stayed, and the gateways accepted the backlog, unlike in run M, which had a short grace. But accepting 500,000 devices a minute leaves CPU time for only half as many ballots.
+The goodput collapsed when the gateways neared their 5,000 sessions. We did not trace that, and stopped the run without its devices' reports.
