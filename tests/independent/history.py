@@ -10,6 +10,7 @@ class Frame(Struct):
 
     `sample` is the join key of a hello or a deposit, a confirm's signature, or 16 bytes of a deal's
     encrypted shares. `reserve_proof` and `join_keys` are those of a roster or a deposit request.
+    `entry` is the proven entry of a `deposited`.
     """
 
     time_s: float
@@ -23,6 +24,7 @@ class Frame(Struct):
     is_exclusive: bool = False
     reserve_proof: bytes = b""
     join_keys: bytes = b""
+    entry: dict[str, Any] | None = None
 
 
 class Cast(Struct):

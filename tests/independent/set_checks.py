@@ -39,8 +39,37 @@ def is_signed_by_trustee(record, entry):
     return is_signature_valid(key, digest, signature)
 
 
+def decode_proven_entry(record, proven):
+    """Return the entry of `proven`, or None unless a quorum's checkpoint includes it."""
+    index, payload, verdict = proven["index"], proven["payload"], proven["verdict"]
+    checkpoint, leaf = proven["checkpoint"], b"\0" + len(payload).to_bytes(4) + payload + verdict
+    if not (index < checkpoint["size"] and record.has_checkpoint_quorum(checkpoint)):
+        return None
+    root = compute_proven_root(sha256(leaf).digest(), index, checkpoint["size"], proven["proof"])
+    return decode_entry(index, payload, verdict) if root == checkpoint["root"] else None
+
+
+def is_deposit_proven(record, proven, voter_index):
+    """Return whether `proven` is valid as the entry of a `deposited` frame for `voter_index`."""
+    entry = decode_proven_entry(record, proven)
+    return (
+        entry is not None
+        and entry.is_accepted
+        and entry.tag == "deposits_recorded"
+        and any(deposit[0] == voter_index for deposit in entry.fields[0])
+        and all(
+            reason in ("reserved", "has_deposit")
+            for index, reason, *_ in entry.conflicts
+            if index == voter_index
+        )
+    )
+
+
 def check_deposits(history, record):
-    """Holders attest each deposit, and a member who has the proof of one is counted."""
+    """Holders attest each deposit, and a member who has the proof of one is counted.
+
+    A `deposited` frame of an honest server is such a proof, and a malicious one's if it is valid.
+    """
     for entry in record.list_accepted("deposits_recorded"):
         deposits, _, _, attestations = entry.fields
         fields = (record.get_election_key(), msgpack.encode(deposits))
@@ -48,11 +77,17 @@ def check_deposits(history, record):
         if attester_count < max(min(3, record.majority), record.fault_limit + 1):
             yield f"entry {entry.index} has only {attester_count} attesters"
     recovery_s = max((time_s for time_s, fault in history.faults if fault == "recover"), default=0)
-    # A recovery may drop an earlier deposit.
+    malicious_names = {record.manifest["servers"][i]["name"] for i in history.malicious_servers}
     depositors = {
         cast.voter_index
         for cast in history.casts
-        if cast.has_deposit_proof and (cast.cast_s > recovery_s or not history.dropped_ledger)
+        if cast.cast_s > recovery_s or not history.dropped_ledger  # A recovery may drop a deposit.
+        for frame in cast.frames
+        if frame.tag == "deposited"
+        and (
+            frame.server_name not in malicious_names
+            or is_deposit_proven(record, frame.entry, cast.voter_index)
+        )
     }
     if voters := depositors - {ballot.voter_index for ballot in record.ballots}:
         yield f"{len(voters)} depositors are not counted: {sorted(voters)[:5]}"
@@ -88,17 +123,10 @@ def compute_proven_root(digest, index, size, proof):
 def is_restoration_proven(record, entry):
     """Return whether a quorum committed the opening of the set that `entry` restores."""
     _, opening, recovery_digest, deposits, _ = entry.fields
-    opening = msgpack.decode(opening)
-    index, payload, verdict = opening["index"], opening["payload"], opening["verdict"]
-    checkpoint, leaf = opening["checkpoint"], b"\0" + len(payload).to_bytes(4) + payload + verdict
-    root = compute_proven_root(sha256(leaf).digest(), index, checkpoint["size"], opening["proof"])
+    opening = decode_proven_entry(record, msgpack.decode(opening))
     fields = (record.get_election_key(), recovery_digest, msgpack.encode(deposits))
     members_digest = hash_fields("set-members", record.manifest_digest, *fields)
-    return (
-        root == checkpoint["root"]
-        and record.has_checkpoint_quorum(checkpoint)
-        and decode_entry(index, payload, verdict).members_digest == members_digest
-    )
+    return opening is not None and opening.members_digest == members_digest
 
 
 def check_sets(history, record):

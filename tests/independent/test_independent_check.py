@@ -184,6 +184,10 @@ def generate_corruptions(history):
     yield "deposits", "0 attesters", no_attester
     proof = [Frame(end_s, "", False, "deposited")]
     yield "deposits", "not counted", add_cast(voter_index=0, receipt=None, frames=proof)
+    all_malicious = replace(history, malicious_servers=set(range(record.server_count)))
+    set_rows = {entry.index for entry in record.list_subtotals()[1]}
+    rows = [row for index, row in enumerate(record.rows) if index not in set_rows]
+    yield "deposits", "not counted", replace(all_malicious, ledgers={0: rows})
     release = encode_row("set_released", 0, b"", b"", b"")
     yield "releases", "did not sign", append_row(release)
     yield "releases", "0 confirmations", append_row(release)

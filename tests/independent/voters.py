@@ -75,6 +75,8 @@ class RecordingConnection:
                 record.sample = frame.public.join.header.signing_key
             elif isinstance(frame, frames.DepositRequest):
                 record.reserve_proof, record.join_keys = frame.reserve_proof, frame.join_keys
+            elif isinstance(frame, frames.Deposited):
+                record.entry = msgpack.decode(msgpack.encode(frame.entry))
             elif isinstance(frame, frames.Confirm):
                 record.sample = frame.signature
             elif isinstance(frame, frames.Certificate):

@@ -42,6 +42,10 @@ class LyingSession:
         self._is_withholding = False
         self._session = open_session(self)
 
+    @property
+    def is_seated(self) -> bool:
+        return self._session.is_seated
+
     def handle_frame(self, data: bytes) -> None:
         frame = frames.decode_device_frame(data)
         if isinstance(frame, frames.Open):
