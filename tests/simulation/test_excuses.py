@@ -345,14 +345,18 @@ def test_server_may_halt_only_for_a_dropped_entry_that_its_disk_has_as_committed
     assert any(isinstance(error, ForkError) for error in host.exit_errors) == is_committed
 
 
-def test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger(election, monkeypatch):
-    """K536: a snapshot publishes no deposit, so its first dropped entry lay beyond the ledger."""
+@pytest.mark.parametrize("has_mark", [True, False], ids=["K536", "K601"])
+def test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger(
+    election, monkeypatch, has_mark
+):
+    """A snapshot publishes no deposit, so the monitor sees a later dropped entry, or none."""
     monkeypatch.setattr("ruvera.consensus.log.SNAPSHOT_INTERVAL_ENTRIES", 1)
     election.schedule_close(600)
     snapshots, host = create_snapshots(election), election.world.hosts[0]
     for _ in range(6):
         add_depositors(election, 1)
-    host.program.context.replica.submit(encode_entry(create_marks(election.get_state(), [99])))
+    if has_mark:
+        host.program.context.replica.submit(encode_entry(create_marks(election.get_state(), [99])))
     election.world.run_for(2 * CHECKPOINT_SAVE_INTERVAL_S + 1)
     dropped_disk = host.disk.create_snapshot()
     stop_trustees(election.trustees)

@@ -21,7 +21,7 @@ from tests.simulation.harness.ledger_monitor import (
     has_evidence,
 )
 from tests.simulation.harness.violations import ViolationError
-from tests.simulation.harness.world import World
+from tests.simulation.harness.world import Disk, World
 from tests.support.malicious_archive import CertifiedBranch
 
 logger = logging.getLogger(__name__)
@@ -56,6 +56,8 @@ class TrustMonitor(LedgerMonitor):
         context = node.context
         if context.runtime.server_index in self._malicious_servers:
             return
+        if self._has_dropped_commit(self._world.hosts[context.runtime.server_index].disk):
+            self.servers_with_dropped_commits.add(context.runtime.server_index)
         append_payload, submit_payload = context.machine.append, context.replica.submit
         log_digests = [b""]
 
@@ -194,6 +196,19 @@ class TrustMonitor(LedgerMonitor):
                 self._follow_log(node, pair_index + 1)
         if verdict.is_accepted:
             self._check_accepted_entry(node, entry)
+
+    def _has_dropped_commit(self, disk: Disk) -> bool:
+        """Return whether a recovery has dropped the last entry that `disk` has as committed.
+
+        A snapshot may cover every such entry, and publish none of them.
+        """
+        store = LedgerStore(disk)
+        if not self._dropped_commits or not (checkpoint := store.read_latest_checkpoint()):
+            return False
+        index = checkpoint.size - 1
+        pairs = [(record.payload, record.verdict) for record in store.read_records(index, 1)]
+        is_dropped = any((index, pair) in self._dropped_commits for pair in pairs)
+        return is_dropped and pairs != self._pairs[index : index + 1]
 
     def _is_replaying_dropped(self, node: TallyNode, index: int, pair: tuple[bytes, bytes]) -> bool:
         """Return whether `node` is loading a commit that a finished recovery has dropped."""
