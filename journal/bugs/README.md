@@ -361,6 +361,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |
+| K620 | open (xfails), no attempt: at the start of an overload, deposit requests come after members have left | xfail test_overload_onset.py::test_lagging_gateway_requests_deposits_before_queued_members_leave[no_reserve], [late_signers] | [k620-late-deposit-requests](k620-late-deposit-requests.md) |
 | K690 | open (xfail), no attempt: the event loop encodes each segment, so the largest set stalls a bare quorum's signers | xfail tests/node/test_evidence_segments.py::test_bare_quorum_encodes_a_segment_only_in_jobs | [erasure-coding](../decisions/erasure-coding.md#limits) |
 | K691 | a limit of the scan's cursor: `/readyz` does not wait for the check of earlier evidence | tests/node/test_scan_cursor.py::test_rows_below_the_cursors_are_repaired_after_the_readiness | [large-roll](../decisions/large-roll.md#up-to-readyz) |
 | K601 | fixed, in the monitor: it missed a dropped branch that a snapshot covered | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k601-snapshot-publishes-nothing](k601-snapshot-publishes-nothing.md) |
