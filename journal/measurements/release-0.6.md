@@ -23,7 +23,7 @@ receipts; it excludes the trustees' processes. A stay lasts until a receipt or a
 
 ## Targets
 
-Figures are medians of three runs, with the range in parentheses.
+Figures are medians of three runs, with the range in parentheses. [The last section](#repeated-at-a71ab7a2) repeats the first three rows on later code.
 
 | Check | Target | Result | Verdict |
 | --- | --- | --- | --- |
@@ -158,3 +158,35 @@ alternating with the commit that has [K520's fix](../decisions/deposit-feedback.
 | 797a327f | 1.11; 1.20; 1.12 | 2.31; 2.56; 2.27 | 126 | 2.15; 2.36; 2.14 | 99.3 to 99.4% | 38.6; 42.4; 38.6 |
 
 The target of 3 s is thus met, except in the last minute. The fix costs nothing measurable here.
+
+## Repeated at a71ab7a2
+
+The method is the same, with new seeds and a shorter trace on 8 servers. Two later changes are not in these runs: d533100c and e68119df.
+All twelve runs exited with 0, P1 to P8 held, and every connected honest device got a receipt. Each CPU wait covers the two runs of that name.
+
+```sh
+ruvera trace --step 20000:40 --seed 87001 --return-delay-s 3 --output trace.csv
+ruvera simulate --servers 200 --trace trace.csv --close-s 62 --grace-s 10 --output run
+ruvera trace --step 40000:40 --seed 87002 --return-delay-s 3 --output peak.csv
+ruvera simulate --servers 8 --trace peak.csv --close-s 55 --grace-s 10 --output peak-run
+```
+
+| Servers | Run | p50 | p99 | p99.9 | Maximum | Stay p99 | Server CPU, ms | Receipts | Stored | Driver lateness p99 | CPU wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 200 | Old 1 | 2.01 | 4.10 | 25.9 | 26.3 | | 73.5 | 13,052 | 13,230 | 0.17 | 231 |
+| | New 1 | 10.04 | 26.46 | 47.7 | 52.0 | 16.65 | 81.9 | 13,054 | 13,230 | 8.38 | 185 |
+| | Old 2 | 1.19 | 2.31 | 25.6 | 25.9 | | 73.5 | 13,052 | 13,233 | 0.05 | 207 |
+| | New 2 | 1.28 | 2.47 | 23.8 | 44.9 | 2.30 | 54.3 | 13,053 | 13,233 | 0.06 | 169 |
+| | Old 3 | 1.36 | 2.48 | 25.9 | 26.2 | | 69.7 | 13,052 | 13,233 | 0.06 | 237 |
+| | New 3 | 1.14 | 2.20 | 35.7 | 44.6 | 2.12 | 48.3 | 13,052 | 13,233 | 0.03 | 31 |
+| 8 | Old 1 | 1.07 | 2.17 | 6.3 | 29.9 | | 9.55 | 26,079 | 26,424 | 0.01 | |
+| | New 1 | 0.91 | 1.85 | 17.0 | 38.0 | 1.78 | 7.92 | 26,094 | 26,437 | 0.01 | |
+| | Old 2 | 1.31 | 2.91 | 6.8 | 19.4 | | 9.80 | 26,081 | 26,426 | 0.02 | |
+| | New 2 | 0.90 | 1.87 | 21.2 | 40.3 | 1.81 | 7.27 | 26,094 | 26,437 | 0.01 | |
+| | Old 3 | 0.98 | 1.90 | 6.6 | 20.6 | | 8.98 | 26,079 | 26,424 | 0.01 | |
+| | New 3 | 0.90 | 1.84 | 19.4 | 31.2 | 1.76 | 7.51 | 26,086 | 26,431 | 0.01 | |
+
+- **Both targets on 200 servers are missed.** By the medians, CPU time fell by 26%, and p99 is 2.47 s against 2.48.
+- **One new run of three was overloaded again,** although all three old runs had longer CPU waits and stayed at a p99 of 4.1 s or less.
+  That fits [K573](../decisions/starved-hosts.md), by which 0.6.0 amplifies a shortage of CPU. The logs were not kept.
+- **On 8 servers, CPU time fell by 21% by the medians,** and by 17%, 26% and 16% pair by pair. The old runs had the longer waits, so this does not establish the target of 20%.
