@@ -99,6 +99,8 @@ Both builds ran one trace at the same time on the same eight cores. Every count 
 | A successor reuses its predecessor's evidence (d6bc4492) | 3.4, 3.5, 3.8 | 7.0, 6.8, 6.6 | 0.1 to 0.6 s of the p50 |
 | A busy gateway's open pages reconnect later (c4f224ea) | 3.4, 3.4, 3.4 | 7.8, 6.4, 5.8 | None shown |
 
+A queued cast's tripled timeout was measured with 5 servers at a slowdown of 9, `2000:10 4800:70` and a grace of 15 s, without a count. In three seeds, 100 s had 2,160, 5,860 and 4,300 receipts without it, and 2,100, 5,860 and 4,820 with it.
+
 Slow devices in one roster (fbd0e154) changed neither p50 nor p99 on 8 idle servers with `20000:20`, in three seeds.
 
 **Wrong guess.** The five changes for [deposits under overload](../decisions/deposit-feedback.md) were made together. At this size, the congestion signal has nearly all of their gain.
@@ -109,6 +111,5 @@ Slow devices in one roster (fbd0e154) changed neither p50 nor p99 on 8 idle serv
 | --- | --- |
 | Steal time in a server's load (4458b13b) | It acts only when servers lose different shares to their hosts, which takes many machines. |
 | Staggered snapshots (5e84d12a) | Not run. A snapshot follows 65,536 entries, and on one machine all servers share a disk. |
-| A queued cast's timeout triples | It acts only near the end of a short grace, which these runs of the model do not reach. |
 | Each kind of job in a worker | Not run. Only their sum was measured, and the deals' jobs by themselves. |
 | Queued casts get a deposit request | It saves ballots and costs CPU time, so it has a test and no gain. |
