@@ -209,6 +209,7 @@ Models wrote every review here; none is an expert audit.
 - [The tests of the deleted lobby](reviews/old-lobby-tests.md)
 - [The unit tests of the deleted lobby](reviews/old-lobby-unit-tests.md)
 - [Outside check of release 0.6.0](reviews/outside-check-0.6.md)
+- [Outside check of the last changes of 0.6.0](reviews/outside-check-final-0.6.md)
 - [Outside check of the speed work of 0.6.0](reviews/outside-check-speed-0.6.md)
 - [Where 0.4.0's documents promised less than the brief, or contradicted each other](reviews/promise-verdicts.md)
 - [Mutation testing of the protocol package](reviews/protocol-mutations.md)
