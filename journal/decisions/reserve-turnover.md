@@ -99,3 +99,6 @@ The p99.9 of a short run is set by the last reserve, which waits for the end of 
 
 **What failed.** A set of ten leaves two old deposits, so each replacement of twelve costs twenty. Testing the third oldest deposit instead gave a last minute's p99 of 5.1 and 2.4 s, with 49 and 37 deposits, and a longest wait of 41 s instead of 31.
 Two seeds show no gain from that, so the simpler rule stays.
+
+**On real processes,** 614ceea9 and 4605040b ran alternately on an idle machine, with 8 servers and 5,000 reference ballots a minute in the last minute. Every count was exact.
+The p99 fell from 16.5, 16.6 and 16.9 s to 2.95, 2.37 and 2.60. The p99.9 rose from 35 s to 40, 58 and 58, and the CPU time stayed at 35 to 39 ms.

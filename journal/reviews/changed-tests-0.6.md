@@ -281,6 +281,6 @@ The last three need a recovery, and occurred only in the scenario `trustees`. So
 The same model read `tests/compatibility`, unpacked the five archives of 0.6.0, and continued both open elections two hours after their creation. It found no wrong expectation.
 
 - The expected counts come from the devices' choices, not from a result. The archives hold no local path, and the servers' certificates do not expire.
-- They are from 240b785c, not from the release commit. Since K533 a trustee stores whole deposits, and no fixture has such a row.
+- They are from 240b785c, not from the release commit. They are now `release-0.6.0-rc1`, beside those of the release's code. Since K533 a trustee stores whole deposits, and none of them has such a row.
 - The records have 30 entry types, and lack ten: `cluster_aborted`, `cluster_reassigned`, `dealer_accused`, `deposit_voided`, `deposits_abandoned`, `officer_waived`, `recovered`, `rollback_reported`, `set_restored` and `voting_resumed`.
 - The resumed election compares the commitments of only its 20 saved ballots, and never closes. The resumed meeting compares all commitments and the counts.

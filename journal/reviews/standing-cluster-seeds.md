@@ -65,10 +65,22 @@ Two more campaigns of 3,000 fresh seeds each. **Neither passed whole.**
 | --- | --- | --- | --- |
 | b131d98f; 44,000,000 | 3 | 44000086 | K521, an error of the monitor. It required ten hidden ballots of a dropped set that had one confirmation and no sum. A second model confirmed that. |
 | | | 44001823, 44001181 | [K530 and K531](../bugs/k530-last-seeds.md), open |
-| 2b1cdc7a, the released code; 45,000,000 | 2 | 45001759 | K532. A recovery without the trustees dropped the last set, which had three confirmations and no release. It was not restored. Nobody had a receipt of it. |
+| 2b1cdc7a; 45,000,000 | 2 | 45001759 | K532. A recovery without the trustees dropped the last set, which had three confirmations and no release. It was not restored. Nobody had a receipt of it. |
 | | | 45002426 | K533. After a recovery without the trustees, with a malicious trustee and wiped ones, no last set opened for 48 deposits, so there was no result within 930 s. |
 
 Both of the last two use `--scenario trustees --ballot bounded`. They were [traced later](../bugs/k533-partly-fetched-deposits.md).
+
+## The release
+
+| Commit; first seed | Seeds | Failed |
+| --- | --- | --- |
+| Six campaigns from 614ceea9 to 1d96cbe4, each stopped at the next change; from 46,000,000 | 5,300 | 46041367: K536, an error of the monitor |
+| a71ab7a2; 46,060,000 | 3,000 | None |
+| The code of e68119df; 46,070,000, stopped at its failure | 1,793 | 46071323: [K601](../bugs/k601-snapshot-publishes-nothing.md), an error of the monitor |
+| **b6a5b174, the released code;** 46,080,000 | 3,000 | **None** |
+
+With honest servers, these seeds excuse voters only in an election of under ten, or after a recovery, [as listed](changed-tests-0.6.md#excuses-with-honest-servers).
+The model checker passed on that code in its three modes, the random one for 60 s.
 
 ## Earlier seeds
 
