@@ -37,3 +37,4 @@ The settled ones are in [leads-clients](reviews/leads-clients.md), [leads-ledger
 - With slow disks, a link that is cut before the roster, and no other gateway, some simulated devices had no result after 60 s (K276).
 - On slow disks, an acknowledgement with a later term can make a new leader step down at once (K278).
 - Duplicate entries above capacity, a read-only remount, and corruption on several servers have no verdict.
+- With a stale follower that was neither a gateway nor the root lobby, a connected cast once ended without a receipt, while no trustee ran ([changed-tests-0.6](reviews/changed-tests-0.6.md)). We infer K26.

@@ -221,6 +221,8 @@ class PublicRecord:
         return len({index for index, item in signatures if self.is_signed_by(index, digest, item)})
 
     def is_signed_by(self, server_index, digest, signature):
+        if server_index >= self.server_count:  # A malicious server's frame can name any index.
+            return False
         key = b64decode(self.manifest["servers"][server_index]["signing_key"])
         return is_signature_valid(key, digest, signature)
 

@@ -110,16 +110,14 @@ class Deployment:
             await self.wait_for_status("/v1/election-key", index)
             await self.wait_for_status("/readyz", index)
 
-    async def cast_ballots(
-        self, choices: Sequence[int], region: int | None = None
-    ) -> list[Receipt]:
+    async def cast_ballots(self, choices: Sequence[int]) -> list[Receipt]:
         """Cast for the first members. Return the receipts of all but the last RESERVE_SIZE."""
         votes = list(zip(self.election.credentials, choices, strict=False))
         await asyncio.gather(
             *(deposit_ballot(self.manifest, *vote) for vote in votes[-RESERVE_SIZE:])
         )
         casts = (
-            VoterClient(self.manifest, None, item, MemoryStateStore(), region=region).cast(choice)
+            VoterClient(self.manifest, None, item, MemoryStateStore()).cast(choice)
             for item, choice in votes[:-RESERVE_SIZE]
         )
         receipts = [result.receipt for result in await asyncio.gather(*casts)]

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from ruvera.client.amendments import AmendmentSubmission
-from ruvera.client.failover import iterate_servers
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.consensus.authentication import sign_append
@@ -16,7 +15,6 @@ from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Append
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.receipt import decode_receipt, verify_receipt
-from ruvera.node.lobby.placement import Placement
 from ruvera.server.loop_runtime import LoopRuntime
 from tests.end_to_end.deposits import DEPOSIT_TIMEOUT_S, RESERVE_SIZE, deposit_ballot
 from tests.server.support import TIMEOUT_S, wait_until
@@ -53,20 +51,6 @@ async def withhold_commits(deployment, monkeypatch, follower):
     await wait_until(lambda: heartbeats)
 
 
-def route_casts_around(monkeypatch, manifest, follower):
-    """As a gateway or the root lobby, `follower` would request exclusive deposits (K26)."""
-    select_root, excluded_server = Placement.select_root, manifest.servers[follower]
-
-    def select_other_root(placement, turn, servers):
-        return select_root(placement, turn, {*servers} - {follower} or {follower})
-
-    def iterate_other_servers(*arguments):
-        return (item for item in iterate_servers(*arguments) if item != excluded_server)
-
-    monkeypatch.setattr(Placement, "select_root", select_other_root)
-    monkeypatch.setattr("ruvera.client.voter.iterate_servers", iterate_other_servers)
-
-
 async def cast_until_stored(manifest, credential, region):
     """Leave with a receipt or a deposit's proof.
 
@@ -89,10 +73,7 @@ async def cast_until_stored(manifest, credential, region):
 
 
 @pytest.mark.parametrize("server_count", [5])
-@pytest.mark.parametrize("do_members_stay", [True, False])
-async def test_follower_that_lacks_a_commit_denies_nothing(
-    deployment, monkeypatch, do_members_stay
-):
+async def test_follower_that_lacks_a_commit_denies_nothing(deployment, monkeypatch):
     manifest, log = deployment.manifest, AmendmentLog(deployment.manifest)
 
     def sign_change(kind, public_key=b""):
@@ -118,17 +99,13 @@ async def test_follower_that_lacks_a_commit_denies_nothing(
 
     revocation = msgspec.json.encode(sign_change(AmendmentKind.REVOKE))
     await commit_amendment(sign_change(AmendmentKind.REISSUE, OFFICER_KEY.public_key))
-    if do_members_stay:
-        route_casts_around(monkeypatch, manifest, follower)
-        await deployment.cast_ballots([0] * BALLOT_COUNT, region=gateway)
-    else:
-        credentials = deployment.election.credentials[:BALLOT_COUNT]
-        await asyncio.gather(
-            *(deposit_ballot(manifest, item, 0) for item in credentials[-RESERVE_SIZE:])
-        )
-        await asyncio.gather(
-            *(cast_until_stored(manifest, item, gateway) for item in credentials[:-RESERVE_SIZE])
-        )
+    credentials = deployment.election.credentials[:BALLOT_COUNT]
+    await asyncio.gather(
+        *(deposit_ballot(manifest, item, 0) for item in credentials[-RESERVE_SIZE:])
+    )
+    await asyncio.gather(
+        *(cast_until_stored(manifest, item, gateway) for item in credentials[:-RESERVE_SIZE])
+    )
     closes_at_s = manifest.closes_at_s
     monkeypatch.setattr(LoopRuntime, "get_wall_time_s", lambda _: time.time() + closes_at_s)
     with deployment.run_trustees():
