@@ -15,6 +15,7 @@ from sortedcontainers import SortedDict, SortedList
 
 from ruvera.election.deposit_entries import DepositSummary
 from ruvera.election.manifest import Manifest
+from ruvera.ledger.trustee_choice import CheckPattern
 
 
 class RecordedDeposit(NamedTuple):
@@ -61,6 +62,10 @@ class AvailableCounts(NamedTuple):
 
 # One element for each trustee.
 _Checks = tuple[Check | None, ...]
+
+
+def _compute_check_mask(checks: _Checks, check: Check) -> int:
+    return sum(1 << trustee for trustee, item in enumerate(checks) if item is check)
 
 
 class PendingDeposits:
@@ -157,6 +162,17 @@ class PendingDeposits:
         """Return how many deposits of unreserved voters all of `trustees` have found usable."""
         exclusive, fallback = self._list_available_groups(tuple(trustees))
         return AvailableCounts(sum(map(len, exclusive)), sum(map(len, fallback)))
+
+    def list_check_patterns(self) -> list[CheckPattern]:
+        """Return the groups of checked deposits whose voters no cluster reserves."""
+        patterns = []
+        for (standing, checks), numbers in self._groups.items():
+            if not standing.is_reserved:
+                exclusive_mask = _compute_check_mask(checks, Check.EXCLUSIVE)
+                usable_mask = exclusive_mask | _compute_check_mask(checks, Check.FALLBACK)
+                exclusive_mask = exclusive_mask if standing.may_be_exclusive else 0
+                patterns.append(CheckPattern(usable_mask, exclusive_mask, len(numbers)))
+        return patterns
 
     def list_oldest(
         self, trustees: Iterable[int], counts: AvailableCounts
