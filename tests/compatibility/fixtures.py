@@ -12,6 +12,7 @@ from ruvera.cli.main import main
 FIXTURES = Path(__file__).parents[1] / "fixtures"
 RELEASES = sorted(path.name for path in FIXTURES.glob("release-*"))
 ARCHIVED_RELEASES = RELEASES[:5]
+SERVED_RELEASES = [release for release in RELEASES if release >= "release-0.7"]
 for_each_release = pytest.mark.parametrize("release", RELEASES)
 
 
@@ -23,6 +24,20 @@ def extract_election(release, phase):
 
 def read_json_lines(path):
     return [json.loads(line) for line in Path(path).read_text().splitlines()]
+
+
+def read_commitments(ledger_paths):
+    """Return the commitment digest of each voter in the accepted subtotals of `ledger_paths`."""
+    commitments = {}
+    for line in (line for path in ledger_paths for line in read_json_lines(path)):
+        if line["type"] == "subtotal_committed" and line["verdict"]["rejection"] is None:
+            subtotal = line["entry"]["subtotal"]
+            digests, voters = subtotal["commitment_digests"], subtotal["voter_indexes"]
+            size = len(digests) // len(voters)
+            commitments |= {
+                voter: digests[size * index :][:size] for index, voter in enumerate(voters)
+            }
+    return commitments
 
 
 def read_tree(*directories):

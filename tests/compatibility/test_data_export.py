@@ -12,6 +12,7 @@ from tests.compatibility.fixtures import (
     extract_election,
     for_each_release,
     query_receipt,
+    read_commitments,
     read_json_lines,
     read_tree,
     run_command,
@@ -23,20 +24,6 @@ ELECTIONS = sorted(
     (path.parent.name, path.name.partition("-")[0])
     for path in FIXTURES.glob("release-*/*-election.tar.xz")
 )
-
-
-def read_commitments(ledger_paths):
-    """Return the commitment digest of each voter in the accepted subtotals of `ledger_paths`."""
-    commitments = {}
-    for line in (line for path in ledger_paths for line in read_json_lines(path)):
-        if line["type"] == "subtotal_committed" and line["verdict"]["rejection"] is None:
-            subtotal = line["entry"]["subtotal"]
-            digests, voters = subtotal["commitment_digests"], subtotal["voter_indexes"]
-            size = len(digests) // len(voters)
-            commitments |= {
-                voter: digests[size * index :][:size] for index, voter in enumerate(voters)
-            }
-    return commitments
 
 
 def select_receipted_commitments(voters):

@@ -144,8 +144,16 @@ def test_keys_are_erased_with_the_record_or_its_proof(release):
     ]
 
 
-@pytest.mark.parametrize("release", ["release-0.1.0", "release-0.3.0", "release-0.5.0"])
-def test_commands_that_need_servers_refuse_and_change_nothing(release):
+@pytest.mark.parametrize(
+    ("release", "last_release"),
+    [
+        ("release-0.1.0", "0.5.0"),
+        ("release-0.3.0", "0.5.0"),
+        ("release-0.5.0", "0.5.0"),
+        ("release-0.6.0", "0.6.0"),
+    ],
+)
+def test_commands_that_need_servers_refuse_and_change_nothing(release, last_release):
     code = extract_election(release, "open")[0]["code"]
     files = read_tree(".")
     server_options = "--keys test-keys/north --data data/north"
@@ -166,7 +174,7 @@ def test_commands_that_need_servers_refuse_and_change_nothing(release):
     ):
         outputs.append(run_command(f"{command} --election election", 1).output)
     for output in outputs:
-        assert "Finish this election with release 0.5.0" in output
+        assert f"Finish this election with release {last_release}" in output
     assert read_tree(".") == files
 
 

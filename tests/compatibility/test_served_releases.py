@@ -1,4 +1,4 @@
-"""Today's servers, trustees, mirrors and devices continue what a release stored."""
+"""Today's programs read each release's meetings, and continue those of today's version."""
 
 import asyncio
 import json
@@ -13,9 +13,13 @@ from ruvera.election.credentials import parse_code
 from ruvera.election.receipt import verify_receipt
 from tests.compatibility.elections import CLUSTER_SIZE, SERVER_NAMES, send_invitations
 from tests.compatibility.fixtures import (
+    ARCHIVED_RELEASES,
     FIXTURES,
+    RELEASES,
+    SERVED_RELEASES,
     extract_election,
     query_receipt,
+    read_commitments,
     read_json_lines,
     read_tree,
     run_command,
@@ -31,7 +35,8 @@ from tests.compatibility.meeting import (
 )
 from tests.compatibility.servers import TRUSTEE_NAMES, start_servers, start_trustees
 
-pytestmark = pytest.mark.parametrize("release", ["release-0.6.0", "release-0.6.0-rc1"])
+for_each_meeting = pytest.mark.parametrize("release", RELEASES[len(ARCHIVED_RELEASES) :])
+for_each_served_release = pytest.mark.parametrize("release", SERVED_RELEASES)
 
 
 def extract_meeting(release, phase):
@@ -67,6 +72,7 @@ async def resume_casts(manifest, voters):
     return await asyncio.gather(*(resume_cast(manifest, voter) for voter in voters))
 
 
+@for_each_served_release
 def test_open_election_resumes_its_mail_and_every_cast(release):
     voters = extract_election(release, "open")
     with start_servers(Path()) as manifest, start_trustees(Path()):
@@ -77,6 +83,7 @@ def test_open_election_resumes_its_mail_and_every_cast(release):
     assert commitments[:CLUSTER_SIZE] == [voter["commitment"] for voter in voters[:CLUSTER_SIZE]]
 
 
+@for_each_served_release
 def test_open_meeting_counts_its_ballots_deposits_and_paper_ballots(release):
     voters = extract_meeting(release, "open")
     assert all(map(count_fragments, SERVER_NAMES))
@@ -87,6 +94,20 @@ def test_open_meeting_counts_its_ballots_deposits_and_paper_ballots(release):
     verify_meeting_record("record")
 
 
+@for_each_meeting
+def test_directories_of_the_open_meeting_export_every_receipted_ballot(release):
+    voters = extract_meeting(release, "open")
+    directories = " ".join(f"data/{name}" for name in SERVER_NAMES)
+    run_command(f"export --election election --output exported --data {directories}")
+    commitments = read_commitments(["exported/ledger.jsonl"])
+    expected = {
+        item["voter_index"]: item["commitment"] for item in voters if item["stage"] == "saved"
+    }
+    assert expected
+    assert commitments.items() >= expected.items()
+
+
+@for_each_served_release
 def test_servers_of_the_closed_meeting_report_its_result(release):
     extract_meeting(release, "closed")
     with start_processes():
@@ -94,6 +115,7 @@ def test_servers_of_the_closed_meeting_report_its_result(release):
     assert get_counts(result) == compute_expected_counts()
 
 
+@for_each_meeting
 def test_record_of_the_meeting_gives_a_certificate_and_answers_the_helpdesk(release):
     extract_meeting(release, "closed")
     verify_meeting_record("record")
@@ -110,6 +132,7 @@ def test_record_of_the_meeting_gives_a_certificate_and_answers_the_helpdesk(rele
 
 
 @pytest.mark.parametrize("names", [SERVER_NAMES, ["mirror"], ["anna"]], ids="+".join)
+@for_each_meeting
 def test_directories_of_the_meeting_give_its_record(release, names):
     extract_meeting(release, "closed")
     files = read_tree("data")
@@ -119,15 +142,22 @@ def test_directories_of_the_meeting_give_its_record(release, names):
     assert read_tree("data") == files
 
 
+@for_each_meeting
 def test_cancelled_meeting_states_its_reason_and_has_no_result(release):
     extract_meeting(release, "cancelled")
     assert CANCELLATION_REASON in run_command("verify record").output
     assert not Path("record/result.json").exists()
+
+
+@for_each_served_release
+def test_servers_of_the_cancelled_meeting_state_its_reason(release):
+    extract_meeting(release, "cancelled")
     with start_processes():
         assert CANCELLATION_REASON in run_command("result --election election", 1).output
 
 
 @pytest.mark.parametrize("phase", ["closed", "cancelled"])
+@for_each_meeting
 def test_stored_proof_erases_the_keys_of_servers_and_trustees(release, phase):
     extract_meeting(release, phase)
     assert len(list(Path("test-keys").glob("*/*secret-keys.json"))) == 5

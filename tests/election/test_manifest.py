@@ -42,7 +42,7 @@ def test_majority_of_an_even_server_count_is_more_than_half():
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
-        (b'"version": 4', b'"version": 5, "new_field": 0', "has version 5"),
+        (b'"version": 5', b'"version": 6, "new_field": 0', "has version 6"),
         (b"\n", b"\r\n", "edited or reformatted"),
         (b'"questions"', b'"title"', "unknown field `title`"),
         (b"}", b"", "malformed manifest"),

@@ -16,7 +16,7 @@ from ruvera.crypto.merkle import MerkleTree, verify_inclusion
 from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
 from ruvera.election.electorate import Electorate
 from ruvera.election.files import decode_document_version
-from ruvera.election.manifest import MANIFEST_FILE, MANIFEST_VERSION, Manifest
+from ruvera.election.manifest import MANIFEST_FILE, MANIFEST_VERSION, MIN_MANIFEST_VERSION, Manifest
 from ruvera.election.outcome import QuestionResult
 from ruvera.election.receipt import Receipt, verify_receipt
 from ruvera.election.record import CHECKPOINT_FILE, RESULT_FILE
@@ -89,7 +89,7 @@ def _select_verifier(path: Path) -> Callable[..., AbstractContextManager[Any]]:
         version = files.read_manifest(
             lambda data: decode_document_version(data, MANIFEST_VERSION, "manifest")
         )
-    if version == MANIFEST_VERSION:
+    if version >= MIN_MANIFEST_VERSION:
         return open_verified_record
     # The archive builds on this module, and auditors' scripts call it for records of any release.
     from ruvera.archive import record

@@ -7,7 +7,7 @@ import click
 from click.decorators import FC
 
 from ruvera.election.files import encode_json_document
-from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.election.manifest import Manifest, load_current_manifest
 from ruvera.text.control_characters import remove_control_characters
 from ruvera.text.time_format import format_time as format_time
 
@@ -32,7 +32,7 @@ def create_manifest_option(load: Callable[[Path], Manifest]) -> Callable[[FC], F
     )
 
 
-manifest_option = create_manifest_option(load_manifest)
+manifest_option = create_manifest_option(load_current_manifest)
 code_option = click.option(
     "--code",
     envvar="RUVERA_CODE",

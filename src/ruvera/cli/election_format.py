@@ -11,7 +11,7 @@ from ruvera.audit.record_reader import open_record_files
 from ruvera.audit.result_proof import read_result_proof
 from ruvera.cli.client_support import create_manifest_option
 from ruvera.election.manifest import (
-    MANIFEST_VERSION,
+    MIN_MANIFEST_VERSION,
     Manifest,
     OlderManifestError,
     decode_manifest,
@@ -32,8 +32,8 @@ any_manifest_option = create_manifest_option(load_any_manifest)
 
 
 def is_archived(manifest: Manifest) -> bool:
-    """Return whether `manifest` is of an earlier release."""
-    return manifest.version < MANIFEST_VERSION
+    """Return whether `manifest` has a version that only the archive reads."""
+    return manifest.version < MIN_MANIFEST_VERSION
 
 
 def select_format(manifest: Manifest) -> ElectionFormat:

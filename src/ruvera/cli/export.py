@@ -7,10 +7,10 @@ import click
 from ruvera.audit.export import export_record
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.data_export import export_data_directories
-from ruvera.cli.election_format import any_manifest_option, is_archived
+from ruvera.cli.election_format import any_manifest_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import run_until_terminated
-from ruvera.election.manifest import Manifest, OlderManifestError
+from ruvera.election.manifest import Manifest, validate_manifest_version
 from ruvera.text.count_format import format_count
 
 
@@ -72,8 +72,7 @@ def export_election(
             declared_lost_count=declared_lost_count,
         )
         return
-    if is_archived(manifest):
-        raise OlderManifestError(manifest.version)
+    validate_manifest_version(manifest)
     detect_rollback(manifest)
     entries = run_until_terminated(
         export_record(

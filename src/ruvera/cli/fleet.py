@@ -6,7 +6,7 @@ import click
 
 from ruvera.cli import simulation_support as support
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE, EXISTING_PATH
-from ruvera.election.manifest import DEFAULT_GRACE_S, load_manifest
+from ruvera.election.manifest import DEFAULT_GRACE_S, load_current_manifest
 from ruvera.election.question import Question
 from ruvera.election.roll import ROLL_FILE
 from ruvera.simulator import election_setup
@@ -110,7 +110,7 @@ def observe_fleet(
     election_path: Path, omits_trustees: bool, seed: int, output_directory: Path
 ) -> None:
     """Run the trustees, and probe all servers until they have a result. Run it on one machine."""
-    manifest = load_manifest(election_path)
+    manifest = load_current_manifest(election_path)
     election_directory = election_path if election_path.is_dir() else election_path.parent
     trustee_count = 0 if omits_trustees else manifest.trustee_count
     create_output_directory(output_directory)

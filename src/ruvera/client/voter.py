@@ -27,7 +27,7 @@ from ruvera.crypto.group import Point
 from ruvera.election.ballot_layout import Choice
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus
 from ruvera.election.credentials import Credential
-from ruvera.election.manifest import Manifest, ServerInfo
+from ruvera.election.manifest import Manifest, ServerInfo, validate_manifest_version
 from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
@@ -94,6 +94,7 @@ class VoterClient:
         on_progress: Callable[[CastProgress], None] | None = None,
         wall_clock: Callable[[], float] = time.time,
     ) -> None:
+        validate_manifest_version(manifest)
         self._manifest = manifest
         self._writer = StateWriter(store)
         self._has_failed_write = False

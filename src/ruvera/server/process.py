@@ -19,7 +19,7 @@ from ruvera.election.identity import (
     load_identity,
     validate_server_keys,
 )
-from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.election.manifest import Manifest, load_current_manifest
 from ruvera.election.roll import Roll
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
@@ -94,7 +94,7 @@ def load_configuration(options: ServerOptions) -> ServerConfiguration:
             f"key directory {options.key_directory} must be outside data directory "
             f"{options.data_directory}, so that the keys survive the loss of the data"
         )
-    manifest = load_manifest(options.election_directory)
+    manifest = load_current_manifest(options.election_directory)
     validate_server_keys(manifest)
     identity = load_identity(options.key_directory)
     roll = open_verified_roll(manifest, options.election_directory, options.key_directory)

@@ -10,7 +10,7 @@ from pathlib import Path
 from random import SystemRandom
 
 from ruvera.client.api import ApiClient
-from ruvera.election.manifest import Manifest, load_manifest
+from ruvera.election.manifest import Manifest, load_current_manifest
 from ruvera.election.parallel import get_core_count
 from ruvera.election.question import Question
 from ruvera.errors import InputError, RuveraError
@@ -58,7 +58,10 @@ class ShardOptions:
 
 async def run_shard(options: ShardOptions, print_line: Callable[[str], None]) -> Summary:
     """Replay one shard from the manifest's opening time on, and judge its rows."""
-    manifest, directory = load_manifest(options.election_directory), options.output_directory
+    manifest, directory = (
+        load_current_manifest(options.election_directory),
+        options.output_directory,
+    )
     rows = read_trace(options.trace_path, options.shard)
     _validate_rows(rows, manifest)
     if options.questions and tuple(options.questions) != manifest.questions:
