@@ -50,12 +50,19 @@ class ScriptedElection:
         Path(FIRST, "election-officer-key.json").write_bytes(msgspec.json.encode(key))
         shutil.copytree(FIRST, SECOND)
         self.start_election("First question?")
-        for name in ("fetch_agreed_value", "fetch_json", "get_receipt"):
+        for name in (
+            "fetch_agreed_value",
+            "fetch_json",
+            "get_receipt",
+            "get_election_key",
+            "upload_json",
+        ):
             monkeypatch.setattr(ApiClient, name, getattr(self, f"_{name}"))
         for name in (
             "amendments.RETRY_DELAY",
             "amendments.POLL_INTERVAL",
             "resumption.RETRY_DELAY",
+            "decisions.RETRY_DELAY",
         ):
             monkeypatch.setattr(f"ruvera.client.{name}_S", 0)
 
@@ -81,7 +88,7 @@ class ScriptedElection:
     def run_command(self, arguments, expected_exit_code=0, computer=FIRST, stdin=None):
         if not arguments.startswith("roll"):
             arguments += f" --election {computer}/election"
-        if not arguments.startswith(("amend extend", "amend resume")):
+        if not arguments.startswith(("amend extend", "amend resume", "postal template")):
             arguments += f" --codes {computer}/codes.csv"
         print(f"$ {arguments}")
         result = self._run_command(arguments, expected_exit_code, stdin)
@@ -158,6 +165,12 @@ class ScriptedElection:
         if rejection := self.ledger.append_entry(entry).rejection:
             raise ApiError(409, rejection, rejection)
         return {}
+
+    async def _upload_json(self, path, entry):
+        await self._fetch_json(path, dict, entry)
+
+    async def _get_election_key(self, _api):
+        return self.ledger.state.election_key
 
     async def _get_receipt(self, voter_index):
         if voter_index >= self.log.index_count:

@@ -58,8 +58,8 @@ def write_settings(server, **settings):
     Path("mail.toml").write_text("".join(lines))
 
 
-def read_letters(name="invitation"):
-    [path] = Path(FIRST).glob(f"mail-*/{name}-letters.csv")
+def read_letters(name="invitation", suffix="letters"):
+    [path] = Path(FIRST).glob(f"mail-*/{name}-{suffix}.csv")
     assert path.stat().st_mode & 0o077 == 0
     with path.open(encoding="utf-8-sig", newline="") as stream:
         return {row["member_id"]: row for row in csv.DictReader(stream)}
@@ -285,11 +285,11 @@ def test_reminders_go_to_the_list_of_non_voters(election, server, monkeypatch):
     expected = sorted(
         row["email"] for row in csv.DictReader(Path("list.csv").read_text().splitlines())
     )
-    election.run_command("mail send reminder --yes")
+    assert "No message for M4" in election.run_command("mail send reminder --yes", 1).stderr
     assert server.list_recipients() == expected == list_addresses(range(5, 12))
     assert "Voting closes: 2100-01-01 00:00:00 UTC" in get_body(server, 5)
-    assert "pass --round 2" in election.run_command("mail send reminder --yes").stdout
-    election.run_command("mail send reminder --round 2 --yes")
+    assert "pass --round 2" in election.run_command("mail send reminder --yes", 1).stdout
+    election.run_command("mail send reminder --round 2 --yes", 1)
     assert server.list_recipients() == sorted(expected * 2)
 
 
@@ -460,7 +460,8 @@ def test_a_damaged_code_is_not_sent(election, server):
     path, code = Path(FIRST, "codes.csv"), election.imported_codes["M7"]
     damaged_code = code[:-1] + ("A" if code[-1] != "A" else "B")
     path.write_bytes(path.read_bytes().replace(code.encode(), damaged_code.encode()))
-    assert "1 omitted (code: damaged" in election.run_command(INVITE).stderr
+    assert "1 omitted (code: damaged" in (error := election.run_command(INVITE, 1).stderr)
+    assert "No message for M7 Name 7 (code: damaged" in error
     assert len(server.envelopes) == len(list(CodesFile(path).iterate_rows())) - 1
 
 
@@ -527,3 +528,65 @@ def test_invalid_settings_are_refused(election, server, settings, expected_error
     write_settings(server, **settings)
     # A preview opens no connection.
     assert expected_error in election.run_command("mail preview invitation", 1).stderr
+
+
+@pytest.mark.parametrize("kind", ["invitation", "reissue", "reminder"])
+def test_member_whose_code_this_copy_lacks_is_named(election, server, kind):
+    election.run_command("amend reissue M1 M2", computer=SECOND)
+    election.run_command("amend add N --name New --email n@example.org", computer=SECOND)
+    election.run_command("amend revoke M2", computer=SECOND)
+    election.run_command("amend reissue M3")
+    election.kill_command("amend reissue M4")
+    error = election.run_command(f"mail send {kind} --yes", 1).stderr
+    assert error.count("No message for") == 3 and "voter 12 was added" in error
+    assert "No message for M1 Name 1" in error and "No message for M4 Name 4" in error
+    assert set(read_letters("reminder-1" if kind == "reminder" else kind, "unsent")) == {
+        "",
+        "M1",
+        "M4",
+    }
+    assert get_address(3) in server.list_recipients()
+    election.run_command("amend add N --name New --email n@example.org")
+    election.run_command(f"amend reissue M1 --email {get_address(1)}")
+    election.run_command(f"mail send {kind} --yes")
+    assert {*list_addresses([1, 4]), "n@example.org"} <= set(server.list_recipients())
+
+
+def test_copy_that_lacks_a_reissue_needs_the_address(election, server):
+    election.run_command(f"amend reissue M1 --email {get_address(21)}", computer=SECOND)
+    error = election.run_command("amend reissue M1 M2", 1).stderr
+    assert "M1 is unchanged" in error and "--email" in error and len(election.log.entries) == 2
+    election.run_command(f"amend reissue M1 --email {get_address(21)}")
+    code = election.get_code("amend reissue M1")
+    election.run_command("mail send reissue --yes")
+    assert server.list_recipients() == list_addresses([2, 21]) and code in get_body(server, 21)
+
+
+def test_cancellation_is_not_sent_to_an_address_that_may_be_replaced(election, server):
+    election.run_command(f"amend reissue M1 --email {get_address(21)}", computer=SECOND)
+    cancel_election(election)
+    assert "No message for M1 " in election.run_command("mail send cancellation --yes", 1).stderr
+    assert server.list_recipients() == list_addresses([0, *range(2, 12)])
+
+
+def test_damaged_reissued_code_does_not_stop_the_other_messages(election, server):
+    path, code = Path(FIRST, "codes-amendments.csv"), election.get_code("amend reissue M7")
+    path.write_bytes(path.read_bytes().replace(code.encode(), b"#NAME?"))
+    assert "No message for M7 " in election.run_command(INVITE, 1).stderr
+    assert server.list_recipients() == list_addresses(set(range(12)) - {7})
+
+
+def test_letters_have_the_link_of_the_emails(create_election, server):
+    election, page_url = create_election(rows={0: ["No Address", "", ""]}), "https://new.example/"
+    write_settings(server, page_url=page_url)
+    election.run_command(INVITE)
+    assert format_link(page_url, election.imported_codes["M1"]) in get_body(server, 1)
+    assert read_letters()["M0"]["link"] == format_link(page_url, election.imported_codes["M0"])
+
+
+def test_letters_file_of_all_members_is_refused_as_the_codes_file(create_election, server):
+    election = create_election(rows={number: [f"Name {number}", "", ""] for number in range(12)})
+    election.run_command(INVITE)
+    [path] = Path(FIRST).glob("mail-*/invitation-letters.csv")
+    command = f"amend reissue M1 --election {FIRST}/election --codes {path}"
+    assert "is an export" in election._run_command(command, 1).stderr

@@ -1,5 +1,7 @@
 """A seeded stateful test: whatever the officer's files go through, a person has at most one vote.
 
+With postal votes and mail, each member has exactly one way to vote, and is sent it or is named.
+
 The model knows the persons. It learns codes only from what the commands print, as the members do.
 Set RUVERA_OFFICER_SEEDS, such as 100-400, to run other seeds.
 """
@@ -15,7 +17,11 @@ from random import Random
 
 import pytest
 
+from ruvera.election.credentials import read_voter_index
 from tests.admin.scripted_election import FIRST, SECOND, KilledError, ScriptedElection
+from tests.admin.test_mail import PAGE_URL, write_settings
+from tests.admin.test_postal_commands import write_totals
+from tests.support.smtp_server import SmtpServer
 
 SEEDS = range(*map(int, os.environ.get("RUVERA_OFFICER_SEEDS", "0-16").split("-")))
 STEP_COUNT = 40
@@ -79,6 +85,8 @@ class Model:
         result = self.election.run_command(command, None, computer)
         if "may be the same person" in result.stderr:
             result = self.election.run_command(f"{command} --allow-similar", None, computer)
+        if "state the member's address" in result.stderr:
+            result = self.election.run_command(f"{command} --email {person.email}", None, computer)
         codes = re.findall(r"^code: (.*)$", result.stdout, re.M)
         # This copy of the files has only learned of an addition.
         if kind == "add" and set(codes) & set(person.codes):
@@ -190,6 +198,123 @@ class Model:
             if person.status == "active":
                 command = f"roll lookup {person.member_id}"
                 assert self.election.get_code(command, person.issuing_computer) == person.codes[-1]
+
+
+class PostalModel(Model):
+    """The first members also move, and change between paper and online, on either computer."""
+
+    def __init__(self, run_command, monkeypatch, rng, server):
+        super().__init__(run_command, monkeypatch, rng)
+        self.server, self.address_numbers = server, count()
+        self.postal_persons = self.persons[:5]
+        # The officer's list only grows. `cleared_ids` got a new code after their last mark.
+        self.listed_ids, self.cleared_ids = set(), set()
+        write_settings(server, page_url=PAGE_URL)
+
+    def reissue_code(self):
+        person, computer = self.rng.choice(self.postal_persons), self.rng.choice(COMPUTERS)
+        if person.status == "postal":
+            self.cleared_ids.add(person.member_id)
+        if self.rng.random() < 0.5:
+            assert self.run_amendment("reissue", person, computer).exit_code == 0
+        else:
+            person.email = f"moved{next(self.address_numbers)}@example.org"
+            self.reissue_to_address(person, computer)
+
+    def reissue_to_address(self, person, computer):
+        command = f"amend reissue {person.member_id} --email {person.email}"
+        if self.rng.random() < 0.3:
+            self.interrupt_command(command, computer)
+            self.send_mail(computer, is_address_known=False)
+        person.codes.append(self.election.get_code(command, computer))
+        person.status, person.issuing_computer = "active", computer
+
+    def write_postal_list(self, member_ids, *, is_sorted=False):
+        lines = ["member_id", *sorted(member_ids)]
+        Path("postal.csv").write_text("\n".join(sorted(lines) if is_sorted else lines))
+        Path("online.csv").unlink(missing_ok=True)
+
+    def mark_members(self):
+        person, computer = self.rng.choice(self.postal_persons), self.rng.choice(COMPUTERS)
+        self.listed_ids.add(person.member_id)
+        command = "postal mark postal.csv --output online.csv"
+        if self.rng.random() < 0.3 and min(self.listed_ids) < "member_id":
+            self.write_postal_list(self.listed_ids, is_sorted=True)
+            assert "[above-header]" in self.election.run_command(command, 1, computer).stderr
+        if self.rng.random() < 0.5:
+            self.cleared_ids.discard(person.member_id)
+            command += f" --mark-again {person.member_id}"
+        if self.rng.random() < 0.3:
+            self.write_postal_list(self.listed_ids)
+            self.interrupt_command(command, computer)
+        self.write_postal_list(self.listed_ids)
+        output = self.election.run_command(command, 0, computer).stdout
+        assert set(re.findall(r"^NOT marked: (\w+),", output, re.M)) == self.cleared_ids
+        for item in self.postal_persons:
+            if item.member_id in self.listed_ids - self.cleared_ids:
+                item.status = "postal"
+
+    def send_mail(self, computer=None, *, is_address_known=True):
+        """A due member has got the code by now, or is named. Nobody else gets a code."""
+        election, earlier_count = self.election, len(self.server.envelopes)
+        kind = self.rng.choice(["invitation", "reissue"])
+        command, computer = f"mail send {kind} --yes", computer or self.rng.choice(COMPUTERS)
+        result = election.run_command(command, None, computer)
+        assert result.exit_code == ("No message for" in result.stderr), result.stderr
+        unknown_indexes = set(map(int, re.findall(r"voter (\d+) was added", result.stderr)))
+        named_ids = re.findall(
+            r"^No message for (\w+) Person", result.stderr.casefold(), re.M | re.I
+        )
+        new_addresses = {item.rcpt_tos[0] for item in self.server.envelopes[earlier_count:]}
+        if not is_address_known:
+            # The interrupted command may have stored a code that it never printed.
+            return
+        due_addresses = set()
+        for person in (item for item in self.persons if item.status == "active"):
+            code, voter_index = person.codes[-1], read_voter_index(person.codes[-1])
+            if kind == "reissue" and not election.log.get_history(voter_index):
+                continue
+            due_addresses.add(person.email)
+            is_sent = any(
+                code in item.get_content() for item in self.server.list_messages(person.email)
+            )
+            is_named = person.member_id.casefold() in named_ids or voter_index in unknown_indexes
+            assert is_sent or is_named, person
+            assert not is_named or computer != person.issuing_computer, person
+        assert new_addresses <= due_addresses
+
+    def count_paper(self):
+        election, ledger = self.election, self.election.ledger
+        self.mark_members()
+        marked_ids = {item.member_id for item in self.persons if item.status == "postal"}
+        assert len(election.log.postal_voters) == len(marked_ids)
+        ledger.open_election()
+        ledger.end_grace()
+        write_totals(election, [len(marked_ids), 0])
+        commands = ["postal check postal.csv", "postal count postal.csv --totals totals.toml --yes"]
+        for person in (item for item in self.postal_persons if item.status == "active"):
+            self.write_postal_list({person.member_id, *marked_ids})
+            for command in commands:
+                assert repr(person.member_id) in election.run_command(command, 1).stderr
+        self.write_postal_list(marked_ids)
+        for command in commands if marked_ids else ():
+            election.run_command(command, 0, self.rng.choice(COMPUTERS))
+        assert not marked_ids or ledger.state.decisions.paper.ballot_count == len(marked_ids)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_each_member_has_one_way_to_vote_and_is_sent_it_or_named(
+    run_command, monkeypatch, request, seed
+):
+    rng, server = Random(seed), SmtpServer()
+    request.addfinalizer(server.stop_server)
+    model = PostalModel(run_command, monkeypatch, rng, server)
+    actions = [model.amend_member, model.reissue_code, model.mark_members, model.send_mail]
+    for action in rng.choices(actions, [2, 4, 3, 2], k=STEP_COUNT // 2):
+        action()
+        model.check_codes()
+    model.count_paper()
+    model.check_codes()
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -1,22 +1,28 @@
 """The postal commands' input files, and their marks across conflicts and recoveries."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
+from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import read_voter_index
 from ruvera.errors import InputError
-from tests.admin.scripted_election import FIRST, SECOND
+from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
+from tests.support.amendments import append_amendment
+from tests.support.decisions import create_paper_entry
 from tests.support.elections import create_test_election
 from tests.support.questions import BOUNDED, build_question
 
 
-def mark_members(election, member_ids, expected_exit_code=0, header="member_id", **options):
+def mark_members(
+    election, member_ids, expected_exit_code=0, header="member_id", arguments="", **options
+):
     Path("postal.csv").write_text("\n".join([header, *member_ids]))
     Path("online.csv").unlink(missing_ok=True)
-    command = "postal mark postal.csv --output online.csv"
+    command = f"postal mark postal.csv --output online.csv {arguments}"
     return election.run_command(command, expected_exit_code, **options)
 
 
@@ -104,6 +110,176 @@ def test_mark_of_a_lost_addition_is_not_restored_for_another_member(election):
     code = election.get_code("amend add X1")
     assert election.restore_history(SECOND).stderr.count("Lost in a recovery") == 2
     assert election.is_working(code) and not election.log.postal_voters
+
+
+def start_election(run_command, monkeypatch, member_ids):
+    Path("members.csv").write_text("\n".join(["member_id", *member_ids]))
+    return ScriptedElection(run_command, monkeypatch)
+
+
+def write_totals(election, counts):
+    labels = election.log.manifest.questions[0].options
+    lines = [f'"{label}" = {count}' for label, count in zip(labels, counts, strict=True)]
+    Path("totals.toml").write_text("\n".join([f"ballots = {sum(counts)}", "[question.1]", *lines]))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "A1\nmember_id\nA2",
+        "a01\n\nmember_id\nA2",
+        "A77\nmember_id\nA2",
+        "Nr;Person\nA1;Ann\nmember_id,name\nA2,",
+        "Ann,A1\nmember_id,name\nA2,",
+        '"Ann"\t"A1"\nmember_id\nA2',
+    ],
+)
+@pytest.mark.parametrize(
+    "command", ["mark --output online.csv", "check", "count --yes --totals totals.toml"]
+)
+def test_member_above_the_header_stops_every_postal_command(election, command, text):
+    election.ledger.open_election()
+    mark_members(election, ["A2"])
+    Path("online.csv").unlink()
+    if command.startswith("count"):
+        election.ledger.end_grace()
+        write_totals(election, [1, 0])
+    Path("postal.csv").write_text(text)
+    assert "[above-header]" in election.run_command(f"postal {command} postal.csv", 1).stderr
+    error = election.run_command(f"postal {command} postal.csv --keep above-header", 1).stderr
+    assert "cannot be kept" in error and election.ledger.state.decisions.paper is None
+
+
+def test_id_without_a_digit_above_the_header_is_found_on_the_roll(run_command, monkeypatch):
+    election = start_election(run_command, monkeypatch, "abcdefghijkl")
+    assert "line 1: [above-header]" in mark_members(election, ["b"], 1, "a\nmember_id").stderr
+
+
+def test_title_is_no_member_and_omitted_rows_are_reported(election):
+    header = "Postal voters 2030,\nA4,post\nmember_id,channel"
+    arguments = "--eligible channel=post --skip above-header"
+    rows = ["A1,post", "A2,online", "A3,post"]
+    error = mark_members(election, rows, 1, header, f"{arguments} --expected-count 3").stderr
+    assert "fewer members than --expected-count 3" in error and not election.log.postal_voters
+    for result in (
+        mark_members(election, rows, 0, header, f"{arguments} --expected-count 2"),
+        election.run_command(f"postal check postal.csv {arguments}"),
+    ):
+        assert "Not eligible by 'channel': 1" in result.stdout
+        assert "Skipped by decision, line 2: member_id 'A4'" in result.stdout
+        assert "lines skipped above the header: 2" in result.stderr
+        assert "too few members" not in result.stderr
+    assert "Open at most 2 envelopes" in result.stdout
+    assert election.log.postal_voters == get_voter_indexes(election, ["A1", "A3"])
+
+
+def test_ids_have_the_number_format_of_a_roll_with_decimals(run_command, monkeypatch):
+    member_ids = [f"{flat}.{person}" for flat in range(1, 7) for person in (0, 1)]
+    election = start_election(run_command, monkeypatch, [*member_ids, "70"])
+    assert "member_id '70.0' is not in" in mark_members(election, ["70.0"], 1).stderr
+    mark_members(election, ["3.0", "4.0"])
+    assert election.log.postal_voters == get_voter_indexes(election, ["3.0", "4.0"])
+
+
+def test_ids_have_the_number_format_of_a_roll_with_integers(run_command, monkeypatch):
+    election = start_election(run_command, monkeypatch, map(str, range(1001, 1013)))
+    error = mark_members(election, ["1001.0", "1002.5"], 1).stderr
+    assert "'1002.5' is not in" in error and "1001" not in error
+    mark_members(election, ["1001.0", '"1,002"', '="1003"'])
+    assert election.log.postal_voters == get_voter_indexes(election, ["1001", "1002", "1003"])
+
+
+@pytest.mark.parametrize("commands", [["reissue A1"], ["remove A1", "add A1"]])
+def test_repeated_mark_disables_a_later_code_only_on_confirmation(election, commands):
+    mark_members(election, ["A1", "A2"])
+    for command in commands[:-1]:
+        election.run_command(f"amend {command}")
+    code = election.get_code(f"amend {commands[-1]}")
+    output = mark_members(election, ["A1", "A2", "A3"]).stdout
+    assert "Marked: 2 of 3" in output and "NOT marked: A1," in output and election.is_working(code)
+    assert (
+        "is not in postal.csv"
+        in mark_members(election, ["A2"], 1, arguments="--mark-again A1").stderr
+    )
+    output = mark_members(election, ["A1", "A2"], arguments="--mark-again A1").stdout
+    assert "Marked: 2 of 2" in output and "NOT" not in output and not election.is_working(code)
+
+
+def test_repeating_a_lost_batch_keeps_a_restored_reissue(election):
+    mark_members(election, ["A1", "A2", "A3"])
+    code = election.get_code("amend reissue A1")
+    election.recover_ledger(0)
+    election.run_command("amend remove A2", computer=SECOND)
+    assert "Lost in a recovery" in election.restore_history(FIRST).stderr
+    assert "NOT marked: A1," in mark_members(election, ["A1", "A3"]).stdout
+    assert election.is_working(code)
+
+
+def test_mark_does_not_undo_a_reissue_that_commits_meanwhile(election):
+    [voter] = get_voter_indexes(election, ["A1"])
+    fields = {"voter_index": voter, "public_key": bytes(32)}
+    election.submission_hooks = [lambda _: append_amendment(election.ledger, "reissue", **fields)]
+    assert "while this command ran" in mark_members(election, ["A1", "A2"], 1).stderr
+    assert election.log.has_key(voter)
+
+
+def test_member_whose_deposit_was_deleted_is_marked(election, monkeypatch):
+    flags = bytearray(election.log.index_count)
+    for member_id, flag in ("A1", VotedFlag.UNCOUNTED), ("A2", VotedFlag.DEPOSITED):
+        flags[read_voter_index(election.imported_codes[member_id])] = flag
+
+    async def fetch_voted_flags(_api, end, start):
+        return bytes(flags[start:end])
+
+    monkeypatch.setattr("ruvera.admin.postal_voters.fetch_voted_flags", fetch_voted_flags)
+    assert "Already voted online: 1," in mark_members(election, ["A1", "A2"]).stdout
+    assert election.log.postal_voters == get_voter_indexes(election, ["A1"])
+
+
+@pytest.mark.parametrize("other_counts", [None, (0, 2)])
+def test_count_succeeds_only_if_its_own_encrypted_totals_commit(election, other_counts):
+    ledger = election.ledger
+    ledger.open_election()
+    mark_members(election, ["A1", "A2"])
+    ledger.count_ballots(sorted(set(range(12)) - election.log.postal_voters))
+    ledger.end_grace()
+    write_totals(election, [2, 0])
+    if other_counts:
+        entry = create_paper_entry(ledger.state, 2, (other_counts,))
+        election.submission_hooks = [lambda _: ledger.append_entry(entry)]
+    command = "postal count postal.csv --totals totals.toml --yes"
+    result = election.run_command(command, 1 if other_counts else 0)
+    assert "are encrypted" in result.stdout and ledger.state.decisions.paper.ballots
+    assert ("NOT entered" if other_counts else "Entered 2 paper ballots") in result.output
+
+
+def test_template_is_private(election):
+    election.run_command("postal template --output totals.toml")
+    assert Path("totals.toml").stat().st_mode & 0o077 == 0
+    command = f"postal template --output {FIRST}/election/totals.toml"
+    assert "is private" in election.run_command(command, 1).stderr
+
+
+@pytest.mark.parametrize("directory", [FIRST, "."])
+@pytest.mark.parametrize("added_count", [0, 1, 2])
+def test_reminder_list_is_refused_as_the_codes_file(election, run_command, directory, added_count):
+    election.run_command("amend revoke A2")
+    for number in range(added_count):
+        election.run_command(f"amend add N{number}")
+    election.run_command(f"helpdesk non-voters --with-codes --output {directory}/list.csv")
+    for command in "amend reissue A1", "amend revoke A1", "helpdesk lookup A1", "amend list":
+        options = f"--election {FIRST}/election --codes {directory}/list.csv"
+        error = run_command(f"{command} {options}", 1).stderr
+        assert "is an export" in error or "no reminder list" in error
+    assert len(election.log.entries) == 1 + added_count
+
+
+def test_reminder_list_of_all_members_is_refused_beside_the_codes_file(election, run_command):
+    election.run_command(f"helpdesk non-voters --with-codes --output {FIRST}/list.csv")
+    for command in f"amend reissue A1 --election {FIRST}/election", "roll lookup A1":
+        assert "pass --codes" in run_command(f"{command} --codes {FIRST}/list.csv", 1).stderr
+    shutil.move(f"{FIRST}/codes.csv", f"{FIRST}/renamed.csv")
+    run_command(f"roll lookup A1 --codes {FIRST}/renamed.csv")
 
 
 def test_template_with_any_labels_is_read_back(tmp_path):

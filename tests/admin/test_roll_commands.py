@@ -102,6 +102,15 @@ def test_header_is_the_first_record_that_is_no_data(run_command, text):
     assert [row["email"] for row in read_codes()] == ["a@example.org", "b@example.org"]
 
 
+@pytest.mark.parametrize(
+    "text", ["A1,Ann\nmember_id,name\nS2,Bo\n", "Ann,a@example.org\nname,email\nBo,b@example.org\n"]
+)
+def test_member_above_the_header_needs_a_decision(run_command, text):
+    write_members(text)
+    assert "line 1: [above-header]" in run_command("roll check members.csv", 1).stderr
+    assert run_command("roll check members.csv --skip above-header").stdout.startswith("1 member\n")
+
+
 def test_stray_quotation_mark_does_not_merge_rows_into_the_header(run_command):
     write_members('member_id,name,"note\n1,Ann,\n2,Bo,5"\n3,Cy,\n')
     assert "line 1: check the quotation marks" in run_command(IMPORT_COMMAND, 1).stderr

@@ -58,6 +58,12 @@ class Amender:
 
         def sign_reissue(log: AmendmentLog) -> Amended:
             row, voter_index = self._find_member(log, member_id)
+            if email is None and row.lacks_reissue(log, voter_index):
+                raise AmendmentRejectedError(
+                    "another copy of the files has reissued this code, and may have corrected "
+                    f"the address {row.member.email!r}. Use that copy, or state the member's "
+                    "address with --email ADDRESS (--email '' for none)"
+                )
             member = row.member if email is None else replace(row.member, email=email)
             credential = generate_credential(voter_index, SystemRandom())
             self._stage_row(member, row.other_cells, credential)

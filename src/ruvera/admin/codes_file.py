@@ -3,6 +3,7 @@
 import csv
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from io import TextIOWrapper
@@ -14,7 +15,7 @@ from msgspec.structs import astuple
 from ruvera.admin import csv_output
 from ruvera.admin.codes_index import CodesIndex, RowLocation
 from ruvera.admin.csv_output import escape_cell, unescape_cell
-from ruvera.admin.import_options import read_import_options
+from ruvera.admin.import_options import list_imported_paths, read_import_options
 from ruvera.admin.member import (
     IdentityRule,
     Member,
@@ -23,11 +24,12 @@ from ruvera.admin.member import (
     normalize_text,
 )
 from ruvera.admin.staged_file import StagedFile
-from ruvera.election.amendments import AmendmentLog
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.credentials import (
     Credential,
     format_code,
     format_link,
+    has_valid_checksum,
     parse_code,
     read_voter_index,
 )
@@ -40,6 +42,9 @@ from ruvera.text.csv_input import check_csv_file, read_bounded_lines
 MEMBER_COLUMNS = Member.__struct_fields__
 FIXED_COLUMNS = (*MEMBER_COLUMNS, "code", "link")
 _CODE_INDEX, _LINK_INDEX = FIXED_COLUMNS.index("code"), FIXED_COLUMNS.index("link")
+# The directory of a mailing's files is beside the codes.
+MAIL_DIRECTORY_PREFIX = "mail-"
+_EXPORT_ADVICE = "pass the codes file of `ruvera roll import`, and no reminder list or letters file"
 
 
 @dataclass(slots=True)
@@ -85,6 +90,22 @@ class CodeRow:
         """Return the member's voter index in `log`: the current one, or else a removed one."""
         indexes = [row.voter_index for row in self.iterate_versions() if row.is_granted(log)]
         return max(indexes, key=log.is_member, default=None)
+
+    def lacks_reissue(self, log: AmendmentLog, voter_index: int) -> bool:
+        """Return whether the member's last grant is a reissue of which no version has the code.
+
+        That reissue may have corrected the address, which the ledger does not store.
+        """
+        grants = [item for item in log.get_history(voter_index) if item.public_key]
+        if not grants or grants[-1].kind is not AmendmentKind.REISSUE:
+            return False
+        keys = (row.derive_public_key(log.manifest) for row in self.iterate_versions())
+        return grants[-1].public_key not in keys
+
+    def replace_link(self, page_url: str) -> list[str]:
+        """Return the cells with a link to `page_url`."""
+        link = format_link(page_url, self.code)
+        return [*self.cells[:_LINK_INDEX], link, *self.cells[_LINK_INDEX + 1 :]]
 
     @property
     def member(self) -> Member:
@@ -172,6 +193,7 @@ class CodesFile:
         options = read_import_options(path, self._first_row.code)
         self.identity_rule = IdentityRule(options.case_sensitive_ids if options else None)
         self._member_count = options.member_count if options else 0
+        self._has_import_options = options is not None
 
     @cached_property
     def index(self) -> CodesIndex:
@@ -185,7 +207,7 @@ class CodesFile:
         return CodesIndex(index_path, self._part_paths, rows, _describe_row, self._on_slow_indexing)
 
     def check_election(self, manifest: Manifest, roll: Roll) -> None:
-        """Raise InputError for another import's file, whose voter indexes are other members."""
+        """Raise InputError unless the parts have exactly the members of the election's import."""
         for path in self._part_paths:
             _, row = next(self._read_part(path), (0, self._first_row))
             try:
@@ -197,6 +219,37 @@ class CodesFile:
                 ) from error
         self._member_count = manifest.roll_size
         self.identity_rule = IdentityRule(manifest.case_sensitive_ids)
+        self.check_parts()
+        # An export ends with the added members, who can make up for the omitted ones.
+        part_index, offset = self.index.find_last_row()
+        last_row = _read_row(self._part_paths[part_index], offset)
+        if self.index.count_rows() > roll.size or (
+            has_valid_checksum(last_row.code) and last_row.voter_index >= roll.size
+        ):
+            raise InputError(
+                f"{self.path} has rows that the import of this election did not write; "
+                f"{_EXPORT_ADVICE}"
+            )
+
+    def check_is_no_export(self) -> None:
+        """Raise InputError if this is an export of another codes file, which may have all rows.
+
+        Its amendments would go to a file that the readers of the original do not see.
+        """
+        if self._has_import_options:
+            return
+        directory, first_row = self.path.absolute().parent, self._first_row
+        if directory.match(f"{MAIL_DIRECTORY_PREFIX}{'[0-9a-f]' * 16}"):
+            directory = directory.parent
+        for path in list_imported_paths(directory, self.path.suffix):
+            rows: list[CodeRow] = []
+            with suppress(InputError):
+                if not path.samefile(self.path):
+                    rows += CodesFile(path).find_near_matches(first_row.member.member_id)
+            if any(item.code == first_row.code for row in rows for item in row.iterate_versions()):
+                raise InputError(
+                    f"{self.path} is an export or a copy of the codes; pass --codes {path}"
+                )
 
     def check_parts(self, roll_size: int | None = None) -> None:
         """Raise InputError if a part is missing. `roll_size` is that of the import by default."""
@@ -205,7 +258,8 @@ class CodesFile:
             paths = csv_output.iterate_part_paths(self.path)
             raise InputError(
                 f"{self.path} and its parts have {format_count(row_count, 'member')}, "
-                f"expected {roll_size}; is {next(dropwhile(Path.exists, paths))} missing?"
+                f"expected {roll_size}; is {next(dropwhile(Path.exists, paths))} missing? "
+                f"Otherwise, {_EXPORT_ADVICE}"
             )
 
     def iterate_rows(self) -> Iterator[CodeRow]:

@@ -82,6 +82,10 @@ class CodesIndex:
         """Return the number of indexed rows."""
         return int(self._connection.execute("SELECT max(rowid) FROM rows").fetchone()[0] or 0)
 
+    def find_last_row(self) -> RowLocation:
+        """Return the last of at least one indexed row."""
+        return next(self._select_rows("rowid = ?", [self.count_rows()]))
+
     def find_by_keys(self, member_id: str, email: str) -> Iterator[RowLocation]:
         """Yield the rows whose ID resembles `member_id`, or whose address is `email`."""
         return self._select_rows("id_hash = ? OR email_hash = ?", _hash_keys(member_id, email))

@@ -18,6 +18,8 @@ from ruvera.errors import InputError
 
 MAX_MATCH_COUNT = 20
 _MAX_WORD_COUNT = 50
+# An UNCOUNTED deposit is no vote.
+ONLINE_VOTE_FLAGS = frozenset({VotedFlag.COUNTED, VotedFlag.DEPOSITED})
 
 
 class CodeStatus(Enum):
@@ -124,21 +126,22 @@ class NonVoterFilter:
 
     def get_status(self, row: CodeRow, *, checks_code: bool) -> CodeStatus | None:
         """Return the status of a non-voter's code, or None if the member has voted."""
+        # The voter index in a damaged code may be another member's.
+        if checks_code and not has_valid_checksum(row.code):
+            return CodeStatus.DAMAGED
         voter_index = row.find_voter_index(self._log)
         if voter_index is not None and self._has_voted(voter_index):
             return None
-        status = get_code_status(self._log, row, self._list_unknown_indexes)
-        return CodeStatus.DAMAGED if checks_code and not has_valid_checksum(row.code) else status
+        return get_code_status(self._log, row, self._list_unknown_indexes)
 
-    def count_unknown_additions(self) -> Counter[CodeStatus]:
-        """Return the statuses of the non-voters who have no row in the codes files."""
-        indexes = filterfalse(self._has_voted, self._list_unknown_indexes())
-        return Counter(CodeStatus.UNKNOWN_ADDITION for _ in indexes)
+    def list_unknown_additions(self) -> list[int]:
+        """Return the voter indexes of the non-voters who have no row in the codes files."""
+        return list(filterfalse(self._has_voted, self._list_unknown_indexes()))
 
     def _has_voted(self, voter_index: int) -> bool:
         # A member who was added after `voted_flags` was fetched has no flag.
         flags = self._voted_flags[voter_index : voter_index + 1]
-        return VotedFlag.COUNTED in flags or VotedFlag.DEPOSITED in flags
+        return not ONLINE_VOTE_FLAGS.isdisjoint(flags)
 
 
 def write_non_voters(
@@ -147,7 +150,9 @@ def write_non_voters(
     """Write the non-voters with a valid code. Return the paths and all non-voters' statuses."""
     codes.check_parts(log.manifest.roll_size)
     non_voters = NonVoterFilter(codes, log, voted_flags)
-    status_counts = non_voters.count_unknown_additions()
+    status_counts = Counter(
+        CodeStatus.UNKNOWN_ADDITION for _ in non_voters.list_unknown_additions()
+    )
 
     def generate_rows() -> Iterator[list[str]]:
         for row in codes.iterate_rows():

@@ -9,6 +9,7 @@ from ruvera.election import files
 from ruvera.serialization import Bytes32
 
 IMPORT_OPTIONS_VERSION = 1
+_OPTIONS_SUFFIX = "-import.json"
 
 
 class ImportOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,7 +23,15 @@ class ImportOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def get_options_path(codes_path: Path) -> Path:
     """Return the path of the file of options."""
-    return codes_path.with_name(f"{codes_path.stem}-import.json")
+    return codes_path.with_name(f"{codes_path.stem}{_OPTIONS_SUFFIX}")
+
+
+def list_imported_paths(directory: Path, suffix: str) -> list[Path]:
+    """Return the codes files with `suffix` in `directory` that have a file of options."""
+    stems = (
+        path.name.removesuffix(_OPTIONS_SUFFIX) for path in directory.glob(f"*{_OPTIONS_SUFFIX}")
+    )
+    return sorted(filter(Path.is_file, (directory / f"{stem}{suffix}" for stem in stems)))
 
 
 def write_import_options(

@@ -37,10 +37,12 @@ class MemberColumns:
 
     `unknown_indexes` are the indexes in `other_names` of the columns that hold no part of a name.
     `named_count` is the number of the header's cells without the empty ones at its end.
+    `leading_lines` are the lines above the header.
     """
 
-    def __init__(self, header: Header) -> None:
+    def __init__(self, header: Header, leading_lines: Sequence[str]) -> None:
         self.header = header
+        self.leading_lines = leading_lines
         columns = header.columns
         # An absent column reads the empty cell with which `split_row` pads each row.
         indexes = [columns.index(name) if name in columns else -1 for name in _SPELLINGS]
@@ -156,7 +158,8 @@ def read_columns(
     for field_name, column_name in chosen_names.items():
         if field_name not in header.columns:
             raise InputError(f"line {header.line_number} has no column {column_name!r}")
-    return MemberColumns(header), chain(data_lines, lines)
+    leading_lines = first_lines[: max(0, header.first_line_number - 1)]
+    return MemberColumns(header, leading_lines), chain(data_lines, lines)
 
 
 def _find_unambiguous_header(

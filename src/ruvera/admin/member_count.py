@@ -48,6 +48,12 @@ def check_member_count(members: MemberList, expected_count: int) -> None:
         f"{expected_count}. Find the rows that differ from your register, starting with these:",
         f"Header, line {header.first_line_number}: {header.cells}",
     ]
+    if not has_more:
+        messages += [
+            f"Above the header, line {line_number}: {line.strip()[:100]!r}"
+            for line_number, line in enumerate(members.columns.leading_lines, 1)
+            if line.strip()
+        ]
     for label, line_numbers in candidates.items():
         for line_number in line_numbers[:_MAX_EXAMPLE_COUNT]:
             cells = list(astuple(members.store.read_row(line_number).member))

@@ -3,7 +3,7 @@
 import codecs
 import csv
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -18,7 +18,6 @@ from ruvera.admin.member_table import MemberTable
 from ruvera.admin.row_parser import DecimalIdError, RawRow, RowBatch, RowParser
 from ruvera.admin.row_store import LineSample, RowStore, decode_row
 from ruvera.admin.row_warnings import MAX_LISTED_ROWS, Decisions, UndecidedRowsError
-from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.parallel import map_in_processes, split_into_batches
 from ruvera.election.roll import KEYS_PER_TASK, compute_process_count
 from ruvera.errors import InputError
@@ -32,7 +31,11 @@ _TYPICAL_ROW_BYTES = 60
 
 @dataclass(frozen=True, slots=True)
 class ReadOptions:
-    """The officer's statements about a file. `column_names` maps a field to its column's name."""
+    """The officer's statements about a file. `column_names` maps a field to its column's name.
+
+    For a list of members of an existing roll, `is_known_member` tests a cell against that roll.
+    The IDs then keep their number format, since the roll decides on it.
+    """
 
     encoding: str = DEFAULT_ENCODING
     case_sensitive_ids: bool = False
@@ -41,6 +44,7 @@ class ReadOptions:
     eligibility_statements: Sequence[str] = ()
     date_format: str | None = None
     pads_short_rows: bool = False
+    is_known_member: Callable[[str], bool] | None = None
 
 
 class MemberList:
@@ -105,8 +109,6 @@ class MemberList:
             for description, sample in samples.items()
             if sample.count
         ]
-        if len(self) < MIN_SET_SIZE:
-            notes.append(f"too few members for an election, which needs {MIN_SET_SIZE}")
         return notes
 
     def parse_lines(self, lines: Iterator[str], process_count: int, keeps_decimals: bool) -> None:
@@ -114,6 +116,7 @@ class MemberList:
         parser = RowParser(
             self.columns, self._create_filter(), self._identity_rule, keeps_decimals=keeps_decimals
         )
+        self._add_batch(parser.parse_leading_lines(self.options.is_known_member))
         tasks = split_into_batches(self._read_rows(lines), KEYS_PER_TASK)
         with closing(map_in_processes(parser.parse_batch, tasks, process_count)) as batches:
             for batch in batches:
@@ -179,11 +182,11 @@ class MemberList:
 def open_member_list(path: Path, options: ReadOptions) -> Iterator[MemberList]:
     """Yield the members in `path`, or raise an InputError that lists faulty or flagged lines."""
     check_csv_file(path)
-    encoding = options.encoding
+    encoding, keeps_decimals = options.encoding, options.is_known_member is not None
     with TemporaryFile() as stream:
         try:
             try:
-                members = _parse_file(path, options, RowStore(stream), keeps_decimals=False)
+                members = _parse_file(path, options, RowStore(stream), keeps_decimals)
             except DecimalIdError:
                 stream.seek(0)
                 members = _parse_file(path, options, RowStore(stream), keeps_decimals=True)

@@ -8,6 +8,7 @@ from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.member import Member, fold_search_text, split_name
 from ruvera.admin.member_columns import NameColumns
 from ruvera.election.amendments import AmendmentKind, AmendmentLog
+from ruvera.election.credentials import has_valid_checksum
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
 
@@ -25,7 +26,6 @@ def check_new_member(
     Return `member`, with the spelling that its ID has in the codes files.
     """
     rule, member_id = codes.identity_rule, member.member_id
-    codes.check_parts(log.manifest.roll_size)
     for row in _find_similar_rows(codes, member, other_cells):
         other, voter_index = row.member, row.find_voter_index(log)
         is_member = voter_index is not None and log.is_member(voter_index)
@@ -54,9 +54,29 @@ def check_new_member(
 
 def list_unknown_additions(codes: CodesFile, log: AmendmentLog) -> list[int]:
     """Return the voter indexes of the added members who have no row in `codes`."""
-    known_indexes = {row.find_voter_index(log) for row in codes.read_candidates([])}
+    rows = (row for row in codes.read_candidates([]) if has_valid_checksum(row.code))
+    known_indexes = {row.find_voter_index(log) for row in rows}
     added_indexes = range(log.manifest.roll_size, log.index_count)
     return [index for index in added_indexes if log.is_member(index) and index not in known_indexes]
+
+
+def find_unknown_reissues(codes: CodesFile, log: AmendmentLog) -> set[int]:
+    """Return the voter indexes of the members with a reissue whose code is not in `codes`."""
+    if not log.counts[AmendmentKind.REISSUE]:
+        return set()
+    known_keys = {
+        row.derive_public_key(log.manifest)
+        for latest_row in codes.read_candidates([])
+        for row in latest_row.iterate_versions()
+        if has_valid_checksum(row.code)
+    }
+    return {
+        item.voter_index
+        for item in log.entries
+        if item.kind is AmendmentKind.REISSUE
+        and item.public_key not in known_keys
+        and log.is_member(item.voter_index)
+    }
 
 
 def check_no_unknown_additions(codes: CodesFile, log: AmendmentLog) -> None:
@@ -75,19 +95,7 @@ def check_no_unknown_addresses(
     codes: CodesFile, log: AmendmentLog, member: Member, other_cells: Sequence[str]
 ) -> None:
     """Raise InputError if another copy may have given the address of `member` to a namesake."""
-    reissues = [item for item in log.entries if item.kind is AmendmentKind.REISSUE]
-    if not member.email or not reissues:
-        return
-    known_keys = {
-        row.derive_public_key(log.manifest)
-        for latest_row in codes.read_candidates([])
-        for row in latest_row.iterate_versions()
-    }
-    indexes = {
-        item.voter_index
-        for item in reissues
-        if item.public_key not in known_keys and log.is_member(item.voter_index)
-    }
+    indexes = find_unknown_reissues(codes, log) if member.email else set()
     parse_name = NameColumns(codes.columns[len(FIXED_COLUMNS) :]).parse_name
     name = parse_name(member.name, other_cells)
     for row in codes.iterate_rows() if indexes else ():

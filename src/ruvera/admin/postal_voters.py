@@ -1,15 +1,18 @@
 """Finds the members of a list in the codes files, and marks them as postal voters."""
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from secrets import token_bytes
 
 from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.codes_file import CodeRow, CodesFile
+from ruvera.admin.helpdesk import ONLINE_VOTE_FLAGS
 from ruvera.admin.member import fold_search_text, split_name
-from ruvera.admin.member_list import ReadOptions, open_member_list
+from ruvera.admin.member_list import MemberList, ReadOptions, open_member_list
+from ruvera.admin.row_parser import remove_number_format
 from ruvera.admin.row_store import decode_row
 from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError
@@ -19,6 +22,7 @@ from ruvera.election.amendments import (
     MAX_MARKS_PER_AMENDMENT,
     NONCE_SIZE,
     Amended,
+    AmendmentKind,
     AmendmentLog,
     sign_postal_marks,
 )
@@ -29,15 +33,14 @@ from ruvera.errors import InputError
 MAX_REJECTION_COUNT = 20
 
 
-def find_listed_members(
-    path: Path, options: ReadOptions, codes: CodesFile, log: AmendmentLog
-) -> dict[int, CodeRow]:
-    """Return the row of each member in the list at `path`, by voter index.
-
-    Raise an InputError that names the lines of those who are no members, or have another name.
-    """
-    fold_id = codes.identity_rule.fold_id
-    options = replace(options, case_sensitive_ids=log.manifest.case_sensitive_ids)
+@contextmanager
+def open_postal_list(path: Path, options: ReadOptions, codes: CodesFile) -> Iterator[MemberList]:
+    """Yield the members in `path`, read with the ID rules of the election of `codes`."""
+    options = replace(
+        options,
+        case_sensitive_ids=bool(codes.identity_rule.case_sensitive_ids),
+        is_known_member=lambda cell: any(codes.find_near_matches(cell)),
+    )
     with open_member_list(path, options) as members:
         if members.columns.is_email_the_id and not codes.is_email_the_id:
             raise InputError(
@@ -50,30 +53,69 @@ def find_listed_members(
                 "Pass --eligible all, or a condition such as --eligible 'COLUMN=VALUE':"
             )
             raise InputError("\n  ".join([message, *members.summarize_columns()]))
-        listed_ids = {
-            fold_id((member := decode_row(data).member).member_id): (line_number, member)
-            for line_number, data in members.iterate_encoded_rows()
-        }
-    codes.check_parts(log.manifest.roll_size)
+        yield members
+
+
+def find_listed_members(
+    path: Path, members: MemberList, codes: CodesFile, log: AmendmentLog
+) -> dict[int, CodeRow]:
+    """Return the row of each of `members`, the list at `path`, by voter index.
+
+    Raise an InputError that names the lines of those who are no members, or have another name.
+    """
+    listed = [(line, decode_row(data).member) for line, data in members.iterate_encoded_rows()]
+    rows_by_id = _find_rows_by_id(codes, [member.member_id for _, member in listed])
     rows, errors = {}, []
-    for row in codes.iterate_rows():
-        if (listed := listed_ids.pop(fold_id(row.member.member_id), None)) is None:
-            continue
-        item, name = (listed[0], listed[1].member_id), listed[1].name
+    for line_number, member in listed:
+        item = (line_number, member.member_id)
+        if (row := rows_by_id[member.member_id]) is None:
+            errors.append((*item, f"is not in {codes.path}"))
         # The checksum covers the voter index, which would otherwise be another member's.
-        if not has_valid_checksum(row.code):
+        elif not has_valid_checksum(row.code):
             errors.append((*item, "has a damaged code in the codes files"))
         elif (index := row.find_voter_index(log)) is None or not log.is_member(index):
             errors.append((*item, "was removed, or its addition is not in the ledger"))
-        elif not _is_same_name(name, row.member.name):
-            errors.append((*item, f"has the name {name!r}, expected {row.member.name!r}"))
+        elif not _is_same_name(member.name, row.member.name):
+            errors.append((*item, f"has the name {member.name!r}, expected {row.member.name!r}"))
         else:
             rows[index] = row
-    errors += [
-        (line, item.member_id, f"is not in {codes.path}") for line, item in listed_ids.values()
-    ]
     check_listed_members(path, errors)
     return rows
+
+
+def _find_rows_by_id(codes: CodesFile, member_ids: Sequence[str]) -> dict[str, CodeRow | None]:
+    """Return the row of each ID. 3.0 means 3 only if no ID of the roll has a number format."""
+    fold_id = codes.identity_rule.fold_id
+    keys = {fold_id(item) for item in member_ids} | set(map(remove_number_format, member_ids))
+    rows, keeps_decimals = {}, False
+    for row in codes.iterate_rows():
+        member_id = row.member.member_id
+        keeps_decimals = keeps_decimals or remove_number_format(member_id) != member_id
+        if (key := fold_id(member_id)) in keys:
+            rows[key] = row
+    return {
+        item: rows.get(fold_id(item if keeps_decimals else remove_number_format(item) or item))
+        for item in member_ids
+    }
+
+
+def select_cleared_voters(session: AmendmentSession, rows: Mapping[int, CodeRow]) -> set[int]:
+    """Return the voters of `rows` whose mark a later amendment of that member has cleared."""
+    log = session.log
+    # A recovery can lose a batch of marks, and still restore the reissue that followed it.
+    lost_marks = (item for item in session.document.lost if item.kind is AmendmentKind.POSTAL)
+    lost_voters = {voter for item in lost_marks for voter in item.list_voters()}
+
+    def is_cleared(voter: int) -> bool:
+        # A member who was removed and added again has had several voter indexes.
+        versions = rows[voter].iterate_versions()
+        indexes = {row.voter_index for row in versions if row.is_granted(log)}
+        kinds = {item.kind for index in indexes for item in log.get_history(index)}
+        return AmendmentKind.POSTAL in kinds or (
+            voter in lost_voters and AmendmentKind.REISSUE in kinds
+        )
+
+    return set(filter(is_cleared, log.select_amended_voters(rows) - log.postal_voters))
 
 
 def _is_same_name(first: str, second: str) -> bool:
@@ -99,23 +141,34 @@ def check_listed_members(path: Path, errors: Collection[tuple[int, str, str]]) -
 
 
 def mark_postal_voters(
-    session: AmendmentSession, voters: Collection[int], on_progress: Callable[[int], None]
+    session: AmendmentSession,
+    voters: Collection[int],
+    excluded_voters: Collection[int],
+    on_progress: Callable[[int], None],
 ) -> Mapping[int, int]:
-    """Inside `open_step`, mark `voters`. Return the VotedFlag of those who voted online instead.
+    """Inside `open_step`, mark `voters` other than `excluded_voters`.
 
+    Return the VotedFlag of those of `voters` who voted online instead.
     The ledger rejects a whole batch for one such voter, after which the batch is halved.
     """
     remaining = sorted(set(voters) - session.log.postal_voters)
     online_flags: dict[int, int] = {}
     batch_size, rejection_count = MAX_MARKS_PER_AMENDMENT, 0
+    checked_count = len(session.log.entries)
 
     def skip_online_voters(voter_count: int, delay_s: float = 0.0) -> None:
         candidates = remaining[:voter_count]
         flags = asyncio.run(fetch_flags(candidates[0], candidates[-1] + 1, delay_s))
         online_flags.update(
-            (voter, flag) for voter in candidates if (flag := flags[voter - candidates[0]])
+            (voter, flag)
+            for voter in candidates
+            if (flag := flags[voter - candidates[0]]) in ONLINE_VOTE_FLAGS
         )
-        remaining[:voter_count] = [voter for voter in candidates if voter not in online_flags]
+        remaining[:voter_count] = [
+            voter
+            for voter in candidates
+            if voter not in online_flags and voter not in excluded_voters
+        ]
 
     async def fetch_flags(start: int, end: int, delay_s: float) -> bytes:
         await asyncio.sleep(delay_s)
@@ -123,7 +176,14 @@ def mark_postal_voters(
             return await fetch_voted_flags(api, end, start)
 
     def sign_batch(log: AmendmentLog) -> Amended:
-        arguments = (log.next_sequence, remaining[:batch_size], token_bytes(NONCE_SIZE))
+        batch = remaining[:batch_size]
+        for item in log.entries[checked_count:]:
+            if item.kind is AmendmentKind.REISSUE and item.voter_index in batch:
+                raise InputError(
+                    f"amendment {item.sequence} has reissued the code of a listed member while "
+                    "this command ran; check the list, and repeat the command"
+                )
+        arguments = (log.next_sequence, batch, token_bytes(NONCE_SIZE))
         return sign_postal_marks(log.manifest, session.officer_key, *arguments)
 
     if remaining:

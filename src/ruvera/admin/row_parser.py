@@ -1,8 +1,10 @@
 """Examines each row of a member list by itself. Batches of rows run in worker processes."""
 
+import csv
 import re
 from array import array
 from collections import defaultdict
+from collections.abc import Callable
 from copy import deepcopy
 from functools import partial
 
@@ -21,6 +23,7 @@ from ruvera.admin.row_warnings import RowWarning
 from ruvera.admin.total_rows import TotalCandidate, describe_total_candidate
 from ruvera.errors import InputError
 from ruvera.serialization import encode
+from ruvera.text.csv_input import split_at_delimiters
 
 # The first line number, the last line number and the cells of a row.
 RawRow = tuple[int, int, list[str]]
@@ -49,6 +52,16 @@ _match_date = re.compile(r"\d{4}-\d\d-\d\d|\d\d?[./]\d\d?[./]\d{4}").fullmatch
 
 class DecimalIdError(Exception):
     """An ID such as 101.1 shows that the decimal zero of an ID such as 101.0 is intended."""
+
+
+def remove_number_format(member_id: str) -> str | None:
+    """Return the integer that `member_id` formats, such as 1001 for 1,001.0, or None for 101.1.
+
+    Any other ID is returned unchanged.
+    """
+    if match := _FORMATTED_ID_PATTERN.fullmatch(member_id):
+        return None if int(match[2] or 0) else re.sub(r"\D", "", match[1])
+    return member_id
 
 
 class RowBatch:
@@ -100,6 +113,25 @@ class RowParser:
         batch.address_keys.sort()
         return batch
 
+    def parse_leading_lines(self, is_known_member: Callable[[str], bool] | None) -> RowBatch:
+        """Flag each line above the header that may be a member's row. The others are titles."""
+        batch, header = RowBatch(deepcopy(self._eligibility)), self._header
+        for line_number, line in enumerate(self._columns.leading_lines, 1):
+            cells = next(csv.reader([line], delimiter=header.delimiter, skipinitialspace=True))
+            row = MemberRow(*self._columns.split_row(cells))
+            member_id = row.member.member_id
+            has_id = is_email_address(member_id) or not (
+                self._columns.is_email_the_id or _list_id_features(member_id)
+            )
+            if has_id or (is_known_member and any(map(is_known_member, split_at_delimiters(line)))):
+                description = (
+                    f"{line.strip()[:100]!r} may be a member, but is above the header on line "
+                    f"{header.first_line_number}; move the header above all members"
+                )
+                warning = RowWarning("above-header", description, is_certain=True)
+                self._add_row(batch, line_number, row, [warning])
+        return batch
+
     def _parse_row(
         self, batch: RowBatch, line_number: int, last_line_number: int, cells: list[str]
     ) -> None:
@@ -117,11 +149,11 @@ class RowParser:
             )
         if match := _TEXT_FORMULA_PATTERN.fullmatch(member.member_id):
             member = Member(match[1].strip(), member.name, member.email)
-        match = _FORMATTED_ID_PATTERN.fullmatch(member.member_id)
-        if match and not self._keeps_decimals:
-            if int(match[2] or 0):
+        plain_id = remove_number_format(member.member_id)
+        if plain_id != member.member_id and not self._keeps_decimals:
+            if plain_id is None:
                 raise DecimalIdError
-            member = Member(re.sub(r"\D", "", match[1]), member.name, member.email)
+            member = Member(plain_id, member.name, member.email)
             notes["IDs whose number format was removed"].add_line(line_number)
         if warning := self._find_invalid_id(member, len(cells)):
             batch.total_candidates.append(None)
@@ -206,14 +238,19 @@ class RowParser:
         )
 
 
-def _list_features(member: Member) -> list[str]:
+def _list_id_features(member_id: str) -> list[str]:
     features = []
-    if not _find_digit(member.member_id):
+    if not _find_digit(member_id):
         features.append("unlike most IDs, it has no digit")
-    if " " in member.member_id:
+    if " " in member_id:
         features.append("unlike most IDs, it has a space")
-    if _match_date(member.member_id):
+    if _match_date(member_id):
         features.append("unlike most IDs, it is a date")
+    return features
+
+
+def _list_features(member: Member) -> list[str]:
+    features = _list_id_features(member.member_id)
     if not _find_letter(member.name):
         features.append("unlike most rows, it has no name")
     return features

@@ -15,7 +15,16 @@ from ruvera.errors import InputError
 from ruvera.text.csv_input import check_csv_file, find_header, read_bounded_lines
 
 MAX_LISTED_ROWS = 100
-_KINDS = ("non-member", "no-id", "rounded-id", "duplicate", "quotes", "email", "header")
+_KINDS = (
+    "non-member",
+    "no-id",
+    "rounded-id",
+    "duplicate",
+    "quotes",
+    "email",
+    "header",
+    "above-header",
+)
 _DECISIONS = {"keep": True, "skip": False}
 _LINE_LIST_PATTERN = re.compile(r"[0-9]{1,10}(, ?[0-9]{1,10})*")
 _ROW_KEY_PATTERN = re.compile(r"row-[0-9a-f]{16}")

@@ -14,6 +14,7 @@ class DecisionStatus(Struct, frozen=True):
     """GET /v1/decisions. `approvers` and `waivers` are the indexes of the approving servers.
 
     `online_ballot_count` is None until it is final, so that the servers' responses are equal.
+    `paper_digest` is the `compute_decision_digest` of the accepted PaperCounted, or empty.
     """
 
     is_open: bool
@@ -26,3 +27,4 @@ class DecisionStatus(Struct, frozen=True):
     paper: PaperReport | None
     waivers: tuple[int, ...]
     online_ballot_count: int | None
+    paper_digest: bytes

@@ -47,7 +47,6 @@ def look_up_member(
     query = " ".join(query_words)
     rows, has_more = search_members(codes, query)
     if not rows:
-        codes.check_parts()
         raise InputError(f"no member in {codes.path} matches {query!r}")
     failure, source = None, _open_checked_source(manifest, record_path)
     try:

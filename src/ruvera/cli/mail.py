@@ -14,7 +14,7 @@ import uvloop
 
 from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes import check_private_path
-from ruvera.admin.codes_file import CodesFile
+from ruvera.admin.codes_file import MAIL_DIRECTORY_PREFIX, CodesFile
 from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import open_delivery_log
 from ruvera.admin.mail.ledger_view import CancelledLedgerView, LedgerView
@@ -159,8 +159,7 @@ def send_messages(
     if round_number is not None and kind is not MessageKind.REMINDER:
         raise click.UsageError("--round applies only to a reminder")
     composer = MessageComposer(manifest, codes, settings)
-    codes.check_parts(manifest.roll_size)
-    directory = codes.path.with_name(f"mail-{manifest.digest.hex()[:16]}")
+    directory = codes.path.with_name(f"{MAIL_DIRECTORY_PREFIX}{manifest.digest.hex()[:16]}")
     check_private_path(directory, get_election_directory())
     if detect_rollback(manifest):
         raise RuveraError("mail can be sent only after the operators' recovery")
@@ -169,8 +168,9 @@ def send_messages(
     _run_with_api(manifest, view.refresh_view)
     name = get_mailing_name(kind, round_number or 1, view)
     with open_delivery_log(directory / f"{name}.sqlite", settings.connection_count) as deliveries:
-        letters_path = directory / f"{kind if kind is MessageKind.REISSUE else name}-letters.csv"
-        mailing = Mailing(kind, codes, view, deliveries, letters_path)
+        stem = kind if kind is MessageKind.REISSUE else name
+        paths = (directory / f"{stem}-letters.csv", directory / f"{stem}-unsent.csv")
+        mailing = Mailing(kind, codes, view, deliveries, composer.page_url, *paths)
         counts = mailing.count_states()
         earlier_count, sent_count, deferral_reason = counts[RecipientState.SENT], 0, ""
         if message_count := counts[RecipientState.UNSENT] + counts[RecipientState.REJECTED]:
@@ -196,11 +196,7 @@ def send_messages(
     if kind is MessageKind.REMINDER and earlier_count and not sent_count:
         click.echo(f"For another reminder, pass --round {(round_number or 1) + 1}.")
     _print_report(report)
-    if unsent_count := report.counts[RecipientState.UNSENT]:
-        raise RuveraError(
-            f"{format_count(unsent_count, 'message')} not sent yet ({deferral_reason}); "
-            "repeat the command later"
-        )
+    _check_nobody_is_omitted(report, deferral_reason)
 
 
 class _ProgressObserver:
@@ -264,7 +260,7 @@ def _confirm_mailing(settings: MailSettings, message_count: int) -> None:
 
 
 def _print_report(report: MailingReport) -> None:
-    counts, letter_paths = report
+    counts, letter_paths = report.counts, report.letter_paths
     no_address_count = counts[RecipientState.NO_ADDRESS]
     if letter_count := no_address_count + counts[RecipientState.REJECTED]:
         click.echo(
@@ -277,3 +273,27 @@ def _print_report(report: MailingReport) -> None:
     for status in CodeStatus:
         if counts[status]:
             click.echo(f"Note: {counts[status]:,} omitted (code: {status.value})", err=True)
+
+
+def _check_nobody_is_omitted(report: MailingReport, deferral_reason: str) -> None:
+    """Name the members who are due a message and got none, and then raise RuveraError."""
+    if not report.unsent_rows:
+        return
+    for member_id, name, _, reason in report.unsent_rows:
+        label = f"{member_id} {name}".strip() or "a member without a row"
+        print_line(f"No message for {label} ({reason})", err=True)
+    counts = report.counts
+    lines = [f"some members got no message; all are in {', '.join(map(str, report.unsent_paths))}"]
+    if unsent_count := counts[RecipientState.UNSENT]:
+        lines.append(
+            f"{format_count(unsent_count, 'message')} not sent yet ({deferral_reason}); "
+            "repeat the command later"
+        )
+    if counts[CodeStatus.OUTDATED] or counts[CodeStatus.NOT_GRANTED]:
+        lines.append(
+            "For a code that this copy lacks, send from the copy that issued it, or run "
+            "`ruvera amend reissue ID --email ADDRESS` here, and then `ruvera mail send reissue`"
+        )
+    if counts[CodeStatus.UNKNOWN_ADDITION]:
+        lines.append("For a member without a row, repeat that `ruvera amend add` here")
+    raise RuveraError("\n  ".join(lines))

@@ -30,6 +30,7 @@ def _load_codes_option(
     if path is None:
         return None
     codes = open_codes_file(path)
+    codes.check_is_no_export()
     if manifest := context.params.get("manifest"):
         codes.check_election(manifest, select_format(manifest).open_roll(get_election_directory()))
     return codes

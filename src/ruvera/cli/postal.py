@@ -12,10 +12,16 @@ from msgspec.structs import astuple
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import MEMBER_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.csv_output import escape_cell, format_rows, write_csv_parts
+from ruvera.admin.member_count import check_member_count
 from ruvera.admin.member_list import ReadOptions
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
-from ruvera.admin.postal_voters import find_listed_members, mark_postal_voters
+from ruvera.admin.postal_voters import (
+    find_listed_members,
+    mark_postal_voters,
+    open_postal_list,
+    select_cleared_voters,
+)
 from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.api.decision_messages import DecisionStatus
 from ruvera.api.officer_responses import VotedFlag
@@ -26,13 +32,18 @@ from ruvera.cli.client_support import get_election_directory, manifest_option, p
 from ruvera.cli.ledger_source import open_ledger_source
 from ruvera.cli.officer_support import FILE, codes_option, officer_key_option
 from ruvera.cli.path_types import EXISTING_FILE
-from ruvera.cli.roll import add_member_list_parameters
+from ruvera.cli.roll import add_member_list_parameters, print_reading_report
 from ruvera.client.api import ApiClient
 from ruvera.client.decisions import fetch_decision_status, submit_decision
 from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election import paper
 from ruvera.election.amendments import AmendmentLog
-from ruvera.election.decision_entries import PaperCounted, compute_waiver_subject, sign_decision
+from ruvera.election.decision_entries import (
+    PaperCounted,
+    compute_decision_digest,
+    compute_waiver_subject,
+    sign_decision,
+)
 from ruvera.election.files import write_new_file
 from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.manifest import Manifest
@@ -50,6 +61,11 @@ _EFFECTS = {
     PaperStatus.TOO_FEW: f"No online ballot is counted, and a result of under {MIN_SET_SIZE} "
     "ballots could reveal them. They are NOT counted, and only their number is published.",
 }
+_expected_count_option = click.option(
+    "--expected-count",
+    type=click.IntRange(min=1),
+    help="The number of members that FILE must have, such as the number of envelopes.",
+)
 
 
 @click.group("postal", short_help="Mark postal voters, and count their paper ballots.")
@@ -59,6 +75,14 @@ def postal_group() -> None:
 
 @postal_group.command("mark")
 @add_member_list_parameters
+@_expected_count_option
+@click.option(
+    "--mark-again",
+    "confirmed_ids",
+    multiple=True,
+    metavar="ID",
+    help="Disable the code that this listed member got after an earlier mark. May be repeated.",
+)
 @manifest_option
 @codes_option
 @officer_key_option
@@ -72,6 +96,8 @@ def postal_group() -> None:
 def mark_voters(
     members_path: Path,
     read_options: ReadOptions,
+    expected_count: int | None,
+    confirmed_ids: tuple[str, ...],
     manifest: Manifest,
     codes: CodesFile,
     officer_key_path: Path | None,
@@ -79,7 +105,8 @@ def mark_voters(
 ) -> None:
     """Disable the codes of the members in FILE, who may then vote on paper.
 
-    This is possible until the grace ends, and safe to repeat. `ruvera amend reissue` clears a mark.
+    This is possible until the grace ends, and safe to repeat. `ruvera amend reissue` clears a mark,
+    and only --mark-again sets it again.
     """
     check_private_path(output_path, get_election_directory())
     if output_path.exists() or not output_path.parent.is_dir():
@@ -93,18 +120,48 @@ def mark_voters(
             click.echo(f"{member_count:,} of {len(rows):,} members are done", err=True)
 
     with session.open_step():
-        rows = find_listed_members(members_path, read_options, codes, session.log)
-        online_flags = mark_postal_voters(session, rows, print_progress)
+        rows = _read_listed_members(session.log, members_path, read_options, expected_count, codes)
+        cleared_voters = select_cleared_voters(session, rows)
+        for row in codes.find_members(confirmed_ids):
+            if (voter := row.find_voter_index(session.log)) not in rows:
+                raise InputError(f"--mark-again {row.member.member_id!r} is not in {members_path}")
+            cleared_voters -= {voter}
+        online_flags = mark_postal_voters(session, rows, cleared_voters, print_progress)
     lines = format_rows(_generate_online_rows(rows, online_flags))
     write_csv_parts(output_path, [*MEMBER_COLUMNS, "online_ballot"], lines)
+    marked_count = len(rows.keys() & session.log.postal_voters)
     click.echo(
-        f"Marked: {len(rows) - len(online_flags):,} of {format_count(len(rows), 'listed member')}. "
+        f"Marked: {marked_count:,} of {format_count(len(rows), 'listed member')}. "
         f"The election has {format_count(len(session.log.postal_voters), 'postal voter')}."
     )
     click.echo(
         f"Already voted online: {len(online_flags):,}, listed in {output_path}. Set their paper "
         "ballots aside unopened."
     )
+    for voter in sorted(cleared_voters - online_flags.keys() - session.log.postal_voters):
+        member_id = rows[voter].member.member_id
+        print_line(
+            f"NOT marked: {member_id}, who got a new code after an earlier mark. Do not count this "
+            f"member's paper ballot, or disable that code with --mark-again {member_id!r}."
+        )
+
+
+def _read_listed_members(
+    log: AmendmentLog,
+    path: Path,
+    options: ReadOptions,
+    expected_count: int | None,
+    codes: CodesFile,
+) -> dict[int, CodeRow]:
+    """Return the row of each member in `path` by voter index, and print what was omitted."""
+    with open_postal_list(path, options, codes) as members:
+        print_reading_report(members)
+        for line_number in sorted(members.table.skipped_lines):
+            member_id = members.store.read_row(line_number).member.member_id
+            print_line(f"Skipped by decision, line {line_number}: member_id {member_id!r}")
+        if expected_count is not None:
+            check_member_count(members, expected_count)
+        return find_listed_members(path, members, codes, log)
 
 
 def _generate_online_rows(
@@ -116,17 +173,24 @@ def _generate_online_rows(
 
 @postal_group.command("check")
 @add_member_list_parameters
+@_expected_count_option
 @manifest_option
 @codes_option
 def check_voters(
-    members_path: Path, read_options: ReadOptions, manifest: Manifest, codes: CodesFile
+    members_path: Path,
+    read_options: ReadOptions,
+    expected_count: int | None,
+    manifest: Manifest,
+    codes: CodesFile,
 ) -> None:
     """Before opening their envelopes, check that all members in FILE are still marked."""
     is_final = query_api(manifest, None, fetch_decision_status).has_grace_ended
     log = open_ledger_source(manifest).get_amendments()
-    voter_count = _count_paper_voters(log, members_path, read_options, codes)
+    voter_count = _count_paper_voters(log, members_path, read_options, expected_count, codes)
     click.echo(
-        f"Marked, and without an online ballot: all {format_count(voter_count, 'listed member')}."
+        f"Marked, and without an online ballot: all {format_count(voter_count, 'listed member')}. "
+        f"Open at most {format_count(voter_count, 'envelope')}, and none of a member whose row is "
+        "skipped or not eligible: those were not checked."
     )
     if not is_final:
         click.echo("The grace has not ended, so this can still change. Repeat the check after it.")
@@ -134,15 +198,17 @@ def check_voters(
 
 @postal_group.command("template")
 @manifest_option
-@click.option("--output", "output_path", required=True, type=FILE, help="New TOML file.")
+@click.option("--output", "output_path", required=True, type=FILE, help="New private TOML file.")
 def write_template(manifest: Manifest, output_path: Path) -> None:
     """Write a file of totals with every option, to fill in for `count`."""
-    write_new_file(output_path, format_totals_template(manifest).encode())
+    check_private_path(output_path, get_election_directory())
+    write_new_file(output_path, format_totals_template(manifest).encode(), is_private=True)
     click.echo(f"Wrote {output_path}.")
 
 
 @postal_group.command("count")
 @add_member_list_parameters
+@_expected_count_option
 @click.option(
     "--totals", "totals_path", required=True, type=EXISTING_FILE, help="The filled-in template."
 )
@@ -153,6 +219,7 @@ def write_template(manifest: Manifest, output_path: Path) -> None:
 def count_paper(
     members_path: Path,
     read_options: ReadOptions,
+    expected_count: int | None,
     totals_path: Path,
     manifest: Manifest,
     codes: CodesFile,
@@ -172,7 +239,7 @@ def count_paper(
     if status.online_ballot_count is None:
         raise InputError("the last online ballots are still being counted; see `ruvera status`")
     log = open_ledger_source(manifest).get_amendments()
-    voter_count = _count_paper_voters(log, members_path, read_options, codes)
+    voter_count = _count_paper_voters(log, members_path, read_options, expected_count, codes)
     if tally.ballot_count > voter_count:
         raise InputError(
             f"the totals have {format_count(tally.ballot_count, 'ballot')}, but {members_path} has "
@@ -192,10 +259,12 @@ def count_paper(
         SystemRandom(),
     )
     signed_entry = sign_decision(manifest.digest, key, entry)
-    report = asyncio.run(submit_decision(manifest, signed_entry, _is_paper_decided)).paper
-    expected_fields = (paper_status, entry.ballot_count, entry.counts)
-    if report is None or (report.status, report.ballot_count, report.counts) != expected_fields:
-        raise RuveraError("a waiver or other totals have committed first; see `ruvera status`")
+    status = asyncio.run(submit_decision(manifest, signed_entry, _is_paper_decided))
+    if status.paper_digest != compute_decision_digest(manifest.digest, entry):
+        raise RuveraError(
+            f"the totals of {totals_path} were NOT entered: a waiver or the totals of another "
+            "`ruvera postal count` have committed first; see `ruvera status`"
+        )
     click.echo(f"Entered {format_count(tally.ballot_count, 'paper ballot')}. The election closes.")
 
 
@@ -245,13 +314,17 @@ def _check_is_awaiting_paper(status: DecisionStatus) -> None:
 
 
 def _count_paper_voters(
-    log: AmendmentLog, path: Path, options: ReadOptions, codes: CodesFile
+    log: AmendmentLog,
+    path: Path,
+    options: ReadOptions,
+    expected_count: int | None,
+    codes: CodesFile,
 ) -> int:
     """Return the number of members in `path`. Raise InputError unless `log` marks each.
 
     A reissue clears a mark, and a recovery can drop one. That member may be counted online.
     """
-    rows = find_listed_members(path, options, codes, log)
+    rows = _read_listed_members(log, path, options, expected_count, codes)
     if unmarked := sorted(rows.keys() - log.postal_voters):
         member_ids = (repr(rows[voter].member.member_id) for voter in unmarked[:MAX_LISTED_ROWS])
         advice = "Remove them from the file, and do not count their paper ballots"

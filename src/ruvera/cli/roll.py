@@ -24,6 +24,7 @@ from ruvera.cli.officer_support import (
 )
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import interrupt_on_termination
+from ruvera.election.limits import MIN_SET_SIZE
 from ruvera.election.roll import ROLL_FILE
 from ruvera.errors import InputError
 from ruvera.text.count_format import format_count
@@ -201,6 +202,13 @@ def look_up_code(member_id: str, codes: CodesFile) -> None:
 def _print_summary(members: MemberList) -> None:
     click.echo(format_count(len(members), "member"))
     click.echo(f"Member list digest: {members.digest.hex()}")
+    print_reading_report(members)
+    if len(members) < MIN_SET_SIZE:
+        click.echo(f"Note: too few members for an election, which needs {MIN_SET_SIZE}", err=True)
+
+
+def print_reading_report(members: MemberList) -> None:
+    """Print which rows of the list were omitted or changed, and what its other columns hold."""
     for line in (*members.eligibility.describe_exclusions(), *members.summarize_columns()):
         print_line(line)
     for note in members.list_notes():

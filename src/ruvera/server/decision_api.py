@@ -7,7 +7,7 @@ from ruvera.api.decision_messages import (
     MAX_DECISION_BYTES,
     DecisionStatus,
 )
-from ruvera.election.decision_entries import DecisionEntry
+from ruvera.election.decision_entries import DecisionEntry, compute_decision_digest
 from ruvera.election.entries import Rejection, encode_entry
 from ruvera.ledger.rules import judge_entry
 from ruvera.ledger.state import ElectionState, Phase
@@ -63,7 +63,7 @@ class DecisionHandlers:
 
 def build_decision_status(state: ElectionState) -> DecisionStatus:
     """Return the body of GET /v1/decisions."""
-    decisions = state.decisions
+    decisions, paper = state.decisions, state.decisions.paper
     return DecisionStatus(
         is_open=state.phase is Phase.OPEN,
         has_grace_ended=state.grace_ended_index is not None,
@@ -75,4 +75,5 @@ def build_decision_status(state: ElectionState) -> DecisionStatus:
         paper=state.report_paper(),
         waivers=tuple(sorted(decisions.waivers)),
         online_ballot_count=state.ballot_count if state.is_online_total_final else None,
+        paper_digest=compute_decision_digest(state.manifest.digest, paper) if paper else b"",
     )

@@ -93,6 +93,11 @@ def find_header(
     return replace(header, columns=columns), chain(first_lines[header.line_number :], lines)
 
 
+def split_at_delimiters(line: str) -> list[str]:
+    """Return the non-empty cells of `line` under any delimiter, without quotation marks."""
+    return [cell for item in re.split(f"[{_DELIMITERS}]", line) if (cell := item.strip(' "\r\n'))]
+
+
 def _read_records(lines: list[str], delimiter: str) -> Iterator[Header]:
     """Yield the record that starts at each line, since a title may have a stray quotation mark."""
     for index in range(len(lines)):

@@ -1,21 +1,26 @@
 """One mailing: which members it has, what each still needs, and the file for letters."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import Enum, auto
-from itertools import takewhile
+from itertools import chain, islice, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
-from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile, build_columns
+from msgspec.structs import astuple
+
+from ruvera.admin.codes_file import FIXED_COLUMNS, MEMBER_COLUMNS, CodeRow, CodesFile, build_columns
 from ruvera.admin.csv_output import escape_cell, format_rows, iterate_part_paths, write_csv_parts
 from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import DeliveryLog, GrantId
 from ruvera.admin.mail.ledger_view import LedgerView
 from ruvera.admin.mail.message import encode_address
 from ruvera.admin.mail.template import MessageKind
+from ruvera.admin.new_member import find_unknown_reissues
+from ruvera.admin.row_warnings import MAX_LISTED_ROWS
 from ruvera.election.amendments import AmendmentKind
+from ruvera.election.credentials import has_valid_checksum
 from ruvera.errors import InputError
 
 
@@ -30,13 +35,26 @@ class RecipientState(Enum):
 
 # A member who has voted has the state None.
 StateCounts = Counter[RecipientState | CodeStatus | None]
+# A member in these states is due a message, but has neither an email nor a letter.
+_UNSENT_STATES = (
+    RecipientState.UNSENT,
+    CodeStatus.OUTDATED,
+    CodeStatus.NOT_GRANTED,
+    CodeStatus.DAMAGED,
+)
 
 
 class MailingReport(NamedTuple):
-    """The number of members in each state, and the parts of the file for letters."""
+    """The number of members in each state, and the parts of the file for letters.
+
+    `unsent_paths` list the members who are due a message and got none, and `unsent_rows` are the
+    first of them: the ID, the name, the address and the reason.
+    """
 
     counts: StateCounts
     letter_paths: list[Path]
+    unsent_rows: list[list[str]]
+    unsent_paths: list[Path]
 
 
 def get_mailing_name(kind: MessageKind, round_number: int, view: LedgerView) -> str:
@@ -64,19 +82,33 @@ class Mailing:
     codes: CodesFile
     view: LedgerView
     deliveries: DeliveryLog
+    page_url: str
     letters_path: Path
+    unsent_path: Path
 
     def iterate_rows(self) -> Iterator[CodeRow]:
         """Yield the latest row of each member who may be a recipient."""
-        if self.kind is MessageKind.REISSUE:
-            return self.codes.read_candidates([])
-        return self.codes.iterate_rows()
+        codes = self.codes
+        if self.kind is not MessageKind.REISSUE:
+            return codes.iterate_rows()
+        if indexes := find_unknown_reissues(codes, self.view.log):
+            return (
+                row
+                for row in codes.iterate_rows()
+                if row.is_amended or not has_valid_checksum(row.code) or row.voter_index in indexes
+            )
+        # Only a look-up by ID is certain to include the imported row among the versions.
+        return iter(codes.find_members([row.member.member_id for row in codes.read_candidates([])]))
 
     def get_state(self, row: CodeRow) -> RecipientState | CodeStatus | None:
         """Return the recipient's state, or why the code is not sent, or None for a voter."""
         status = self.view.non_voters.get_status(row, checks_code=True)
-        is_notified = self.kind is MessageKind.CANCELLATION and self._is_member(row)
-        if status is not CodeStatus.VALID and not is_notified:
+        if self.kind is MessageKind.CANCELLATION and status is not CodeStatus.DAMAGED:
+            if (voter_index := self._find_member_index(row)) is None:
+                return status
+            if row.lacks_reissue(self.view.log, voter_index):
+                return CodeStatus.OUTDATED
+        elif status is not CodeStatus.VALID:
             return status
         delivery = self.deliveries.get_delivery(self.get_grant_id(row))
         if delivery is not None and delivery.rejection is None:
@@ -103,25 +135,52 @@ class Mailing:
         return Counter(map(self.get_state, self.iterate_rows()))
 
     def write_letters(self) -> MailingReport:
-        """Replace `letters_path` with the rows of the recipients whom email does not reach."""
+        """Replace the files of the members who need a letter, and of those who got nothing."""
         counts: StateCounts = Counter()
-        counts.update(self.view.non_voters.count_unknown_additions())
-        for part_path in takewhile(Path.exists, iterate_part_paths(self.letters_path)):
-            part_path.unlink()
         columns = build_columns([*self.codes.columns[len(FIXED_COLUMNS) :], "reason"])
-        lines = format_rows(self._generate_letter_rows(counts))
-        return MailingReport(counts, write_csv_parts(self.letters_path, columns, lines))
+        letter_paths = _replace_csv(self.letters_path, columns, self._generate_letter_rows(counts))
+        log = self.view.log
+        unknown_rows = [
+            ["", "", "", f"voter {index} was {CodeStatus.UNKNOWN_ADDITION.value}"]
+            for index in self.view.non_voters.list_unknown_additions()
+            if log.has_key(index) or self.kind is MessageKind.CANCELLATION
+        ]
+        counts[CodeStatus.UNKNOWN_ADDITION] += len(unknown_rows)
+        has_unsent = any(counts[state] for state in _UNSENT_STATES)
+        rows = self._generate_unsent_rows() if has_unsent else iter(())
+        first_rows = list(islice(all_rows := chain(unknown_rows, rows), MAX_LISTED_ROWS))
+        escaped_rows = (map(escape_cell, row) for row in chain(first_rows, all_rows))
+        unsent_paths = _replace_csv(self.unsent_path, [*MEMBER_COLUMNS, "reason"], escaped_rows)
+        return MailingReport(counts, letter_paths, first_rows, unsent_paths)
 
-    def _is_member(self, row: CodeRow) -> bool:
+    def _find_member_index(self, row: CodeRow) -> int | None:
         voter_index = row.find_voter_index(self.view.log)
-        return voter_index is not None and self.view.log.is_member(voter_index)
+        return voter_index if voter_index is None or self.view.log.is_member(voter_index) else None
 
     def _generate_letter_rows(self, counts: StateCounts) -> Iterator[list[str]]:
         for row in self.iterate_rows():
             state = self.get_state(row)
             counts[state] += 1
             if state is RecipientState.NO_ADDRESS:
-                yield [*row.cells, "invalid address" if row.member.email else "no address"]
+                reason = "invalid address" if row.member.email else "no address"
             elif state is RecipientState.REJECTED:
                 delivery = self.deliveries.get_delivery(self.get_grant_id(row))
-                yield [*row.cells, escape_cell(f"rejected: {delivery and delivery.rejection}")]
+                reason = escape_cell(f"rejected: {delivery and delivery.rejection}")
+            else:
+                continue
+            yield [*row.replace_link(self.page_url), reason]
+
+    def _generate_unsent_rows(self) -> Iterator[list[str]]:
+        for row in self.iterate_rows():
+            state = self.get_state(row)
+            # A row whose addition the ledger lacks is no member's.
+            is_no_member = state is CodeStatus.NOT_GRANTED and self._find_member_index(row) is None
+            if state in _UNSENT_STATES and not is_no_member:
+                reason = f"code: {state.value}" if isinstance(state, CodeStatus) else "not sent yet"
+                yield [*astuple(row.member), reason]
+
+
+def _replace_csv(path: Path, columns: list[str], rows: Iterable[Iterable[str]]) -> list[Path]:
+    for part_path in takewhile(Path.exists, iterate_part_paths(path)):
+        part_path.unlink()
+    return write_csv_parts(path, columns, format_rows(rows))

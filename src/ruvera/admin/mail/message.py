@@ -63,8 +63,8 @@ class MessageComposer:
         self._manifest = manifest
         self._columns = codes.columns
         self._settings = settings
-        self._page_url = settings.page_url or codes.page_url
-        if not self._page_url:
+        self.page_url = settings.page_url or codes.page_url
+        if not self.page_url:
             raise InputError(
                 f"{codes.path} has no links, so the settings need a line such as "
                 'page_url = "https://vote.example.org/"'
@@ -111,7 +111,7 @@ class MessageComposer:
         """Return the message with `code` for the member of `row`, or that in `language`."""
         cells = map(remove_control_characters, map(unescape_cell, row.cells))
         member_values = dict(zip(self._columns, cells, strict=True))
-        member_values |= {"code": code, "link": format_link(self._page_url, code)}
+        member_values |= {"code": code, "link": format_link(self.page_url, code)}
         if kind is MessageKind.CANCELLATION:
             member_values[REASON_PLACEHOLDER] = remove_control_characters(cancellation_reason)
         if language is None and self._settings.language_column:
@@ -155,7 +155,7 @@ class MessageComposer:
             "help_contact": manifest.help_contact,
             "opens_at": format_time(manifest.opens_at_s, time_zone),
             "closes_at": format_time(closes_at_s, time_zone),
-            "page_url": self._page_url,
+            "page_url": self.page_url,
         }
         questions = "\n".join(f"- {remove_control_characters(item)}" for item in headings)
         return {name: remove_control_characters(value) for name, value in values.items()} | {
