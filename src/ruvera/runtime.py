@@ -3,16 +3,24 @@
 The server process implements these interfaces with asyncio, TLS sockets and files, and the
 deterministic simulation implements them from a seed. All callbacks run on one thread, and never
 inside the call that registered them.
+
+A VerificationError is the fault of a device or a peer. It ends only the callback that raises it,
+whether that handles a message, a timer, a job's result, a durable write or a committed entry. Any
+other exception stops the server.
 """
 
+import logging
 from collections.abc import Callable, Iterable, Sequence
 from enum import Enum
 from random import Random
-from typing import Protocol, TypeVar
+from typing import Protocol, TypeVar, TypeVarTuple
 
 from ruvera.errors import VerificationError
 from ruvera.serialization import Record
 
+logger = logging.getLogger(__name__)
+
+ArgumentsT = TypeVarTuple("ArgumentsT")
 MessageT = TypeVar("MessageT", bound=Record)
 ResultT = TypeVar("ResultT")
 # Passes a snapshot, piece by piece, to its argument. It may run on another thread.
@@ -148,6 +156,16 @@ def execute_job(job: Callable[[], ResultT]) -> ResultT | VerificationError:
         return job()
     except VerificationError as error:
         return error
+
+
+def run_callback(callback: Callable[[*ArgumentsT], object], *arguments: *ArgumentsT) -> bool:
+    """Run `callback(*arguments)`. Log a VerificationError, and then return False."""
+    try:
+        callback(*arguments)
+    except VerificationError as error:
+        logger.error("dropped a request with invalid data: %s", error, exc_info=error)
+        return False
+    return True
 
 
 def compute_tick_delay_s(runtime: Runtime, interval_s: float) -> float:

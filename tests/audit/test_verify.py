@@ -1,4 +1,5 @@
 import zipfile
+from functools import partial
 
 import pytest
 from click.testing import CliRunner
@@ -75,6 +76,26 @@ def test_election_without_ballots_is_valid(tmp_path):
     ledger.decrypt_total()
     RecordWriter(ledger, {}).write_directory(tmp_path)
     assert verify_record(tmp_path).result.counts == (0, 0)
+
+
+@pytest.mark.parametrize("offset_s", [-3600, 0])
+def test_ballots_that_are_dated_before_the_opening_are_reported(tmp_path, monkeypatch, offset_s):
+    ledger = LedgerBuilder(create_test_election(3, 10))
+    ledger.open_election()
+    election, key = ledger.election, ledger.state.election_key
+    votes = [(credential, 0) for credential in election.credentials]
+    subtotal, data = create_evidence(election.manifest, election.roll, key, votes, ledger.rng)
+    wall_time_s = int(ledger.state.manifest.opens_at_s) + offset_s
+    monkeypatch.setattr(
+        ledger, "attest_subtotal", partial(ledger.attest_subtotal, wall_time_s=wall_time_s)
+    )
+    commit_subtotal(ledger, subtotal, data)
+    ledger.close_election()
+    ledger.decrypt_total()
+    RecordWriter(ledger, {subtotal.cluster_id: data}).write_directory(tmp_path)
+    output = CliRunner().invoke(main, ["verify", str(tmp_path)]).output
+    assert "10 ballots in 1 subtotal" in output
+    assert ("10 ballots are in subtotals dated before the opening" in output) == (offset_s < 0)
 
 
 def test_record_without_a_result_is_never_valid(tmp_path):

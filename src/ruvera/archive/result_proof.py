@@ -27,6 +27,10 @@ def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False
             record_path, len(replay.unverified_subtotals), is_allowed=allows_lost_evidence
         )
         shares = list(replay.prove_entries(replay.state.decryption_indexes))
+    manifest = replay.manifest
+    check_share_count(
+        record_path, manifest, [verify_proven_entry(manifest, item) for item in shares]
+    )
     return ResultProof(RESULT_PROOF_VERSION, replay.manifest.data, shares)
 
 

@@ -11,12 +11,12 @@ from ruvera.audit.verify import verify_record_is_complete
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.decision_entries import ElectionCancelled
-from ruvera.election.entries import DecryptionShared, decode_verdict
+from ruvera.election.entries import DecryptionShared, decode_entry, decode_verdict
 from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.receipt import verify_proven_entry
 from ruvera.election.record import LEDGER_FILE
-from ruvera.election.record_lines import LedgerLine, restore_ledger_entry
+from ruvera.election.record_lines import RAW_ENTRY_TYPE, LedgerLine, restore_ledger_entry
 from ruvera.election.trustee_key_entries import TrusteeDecryptionShared
 from ruvera.errors import VerificationError
 
@@ -25,10 +25,9 @@ T = TypeVar("T")
 RESULT_PROOF_VERSION = 1
 # A proof has about 50 MB at the maximum of 1,000 servers.
 MAX_RESULT_PROOF_BYTES = 2**26
-_PROOF_TAGS = {
-    item.__struct_config__.tag
-    for item in (DecryptionShared, TrusteeDecryptionShared, ElectionCancelled)
-}
+_PROOF_TYPES = (DecryptionShared, TrusteeDecryptionShared, ElectionCancelled)
+# A ledger of version 4 may have accepted any entry in another encoding.
+_PROOF_TAGS = {RAW_ENTRY_TYPE, *(item.__struct_config__.tag for item in _PROOF_TYPES)}
 
 
 class ResultProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -51,9 +50,10 @@ def create_result_proof(record_path: Path, *, allows_lost_evidence: bool = False
     shares = []
     for line in share_lines:
         payload, verdict = restore_ledger_entry(line)
-        if decode_verdict(verdict).is_accepted:
+        if decode_verdict(verdict).is_accepted and isinstance(decode_entry(payload), _PROOF_TYPES):
             proof = tree.prove_inclusion(line.index, tree.size)
             shares.append(ProvenEntry(line.index, payload, verdict, proof, reader.checkpoint))
+    _verify_shares(record_path, manifest, shares)
     return ResultProof(RESULT_PROOF_VERSION, encode_manifest(manifest), shares)
 
 
@@ -61,10 +61,14 @@ def verify_result_proof(path: Path) -> Manifest:
     """Return the manifest of the election whose result the file at `path` proves."""
     proof = read_result_proof(path, ResultProof)
     manifest = decode_manifest(proof.manifest)
-    entries = [verify_proven_entry(manifest, share) for share in proof.shares]
+    _verify_shares(path, manifest, proof.shares)
+    return manifest
+
+
+def _verify_shares(path: Path, manifest: Manifest, shares: Sequence[ProvenEntry]) -> None:
+    entries = [verify_proven_entry(manifest, share) for share in shares]
     if not any(isinstance(entry, ElectionCancelled) for entry in entries):
         check_share_count(path, manifest, entries)
-    return manifest
 
 
 def read_result_proof(path: Path, proof_type: type[T]) -> T:

@@ -47,6 +47,7 @@ class VerificationReport:
     entry_count: int
     subtotal_count: int
     certificate: ResultCertificate
+    early_ballot_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -128,7 +129,9 @@ def open_verified_record(
         result = _verify_result(reader.result, state, prefix)
         certificate = build_certificate(replay, result)
         subtotal_count = len(state.subtotal_indexes)
-        report = VerificationReport(manifest, result, state.size, subtotal_count, certificate)
+        report = VerificationReport(
+            manifest, result, state.size, subtotal_count, certificate, replay.early_ballot_count
+        )
         yield VerifiedRecord(report, reader, replay.electorate, state, replay.tree)
 
 

@@ -107,6 +107,11 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
     warnings = text.list_warnings()
     for warning in (*text.describe_uncounted_deposits(), *warnings):
         click.echo(warning)
+    if report.early_ballot_count:
+        click.echo(
+            f"Warning: {report.early_ballot_count:,} ballots are in subtotals dated before the "
+            "opening. Each date is one server's unverified clock reading."
+        )
     paper = report.certificate.paper
     online_ballot_count = report.result.ballot_count - (paper.counted_ballot_count if paper else 0)
     click.echo(

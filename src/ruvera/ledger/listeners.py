@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import get_args
 
 from ruvera.election.entries import ClusterOpened, Entry, SubtotalCommitted, Verdict
+from ruvera.runtime import run_callback
 
 Listener = Callable[[int, Entry, Verdict], None]
 OpeningListener = Callable[[Sequence[ClusterOpened]], None]
@@ -20,6 +21,8 @@ class EntryPublisher:
     The entries under a snapshot are all applied first. Listeners then get the accepted ones,
     except for ticks, for those of deposits, sets and segments, and for the opening, reassignments
     and subtotal of a cluster that has ended.
+
+    A listener's VerificationError interrupts neither the commit nor another listener.
     """
 
     def __init__(self) -> None:
@@ -68,7 +71,7 @@ class EntryPublisher:
     def _publish_entry(self, index: int, entry: Entry, verdict: Verdict) -> None:
         """Call the listeners of an entry that is in no batch."""
         for listener in self._listeners[type(entry)]:
-            listener(index, entry, verdict)
+            run_callback(listener, index, entry, verdict)
 
     def _batch_entry(
         self, index: int, entry: ClusterOpened | SubtotalCommitted, verdict: Verdict
@@ -79,22 +82,22 @@ class EntryPublisher:
         elif type(entry) is ClusterOpened:
             self._openings.append(entry)
         for listener in self._batched_entry_listeners[type(entry)]:
-            listener(index, entry, verdict)
+            run_callback(listener, index, entry, verdict)
 
     def _publish_batch(self) -> None:
         if openings := self._openings:
             self._openings = []
             for opening_listener in self._opening_listeners:
-                opening_listener(openings)
+                run_callback(opening_listener, openings)
         if subtotals := self._subtotals:
             self._subtotals = []
             for subtotal_listener in self._subtotal_listeners:
-                subtotal_listener(subtotals)
+                run_callback(subtotal_listener, subtotals)
 
     def _publish_commit(self) -> None:
         self._publish_batch()
         for listener in self._commit_listeners:
-            listener()
+            run_callback(listener)
 
 
 def _add_listener(

@@ -11,6 +11,7 @@ from ruvera.election.entries import (
     SubtotalCommitted,
     Verdict,
     decode_entry,
+    decode_judged_entry,
     decode_verdict,
     encode_verdict,
     try_decode_entry,
@@ -79,7 +80,10 @@ class ElectionMachine(EntryPublisher):
             self._uncommitted.append((payload, _decode_known_verdict(known_verdict), None))
             return known_verdict
         state = self._speculative or self.get_speculative_state()
-        entry = try_decode_entry(payload)
+        if is_prevalidated or known_verdict is not None:
+            entry = try_decode_entry(payload)
+        else:
+            entry = decode_judged_entry(state.manifest, payload)
         if known_verdict is None:
             verdict = judge_entry(state, entry, is_prevalidated, get_root)
         else:

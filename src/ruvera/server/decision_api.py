@@ -14,7 +14,7 @@ from ruvera.ledger.state import ElectionState, Phase
 from ruvera.node.context import NodeContext
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.request_body import (
     decode_json_body,
     defer_continue,
@@ -57,7 +57,7 @@ class DecisionHandlers:
         if rejection := judge_entry(self._reader.get_ready_state(), entry).rejection:
             status = 403 if rejection == Rejection.VERIFICATION_FAILED else 409
             raise ApiError(status, rejection, f"the entry is refused: {rejection}")
-        call_or_abort(self._submitter.submit_if_due, encode_entry(entry))
+        call_for_request(self._submitter.submit_if_due, encode_entry(entry))
         return build_json_response({"status": "submitted"})
 
 

@@ -30,7 +30,7 @@ from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
 from ruvera.protocol.upgrade import FRAME_PARAMETER, HELLO_HEADER, decode_hello_header
 from ruvera.protocol.versions import VERSION_REFUSAL_FRAME, is_other_version
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_or_abort, run_node_callback
 
 MAX_SEND_BUFFER_BYTES = MAX_SERVER_FRAME_BYTES
 # The session limits whole messages. This limits the pings and fragments between two of them.
@@ -210,7 +210,7 @@ class DeviceConnection(WSListener):
     def on_ws_disconnected(self, transport: WSTransport) -> None:
         if self._close_timer is not None:
             self._close_timer.cancel()
-        call_or_abort(self._session.handle_disconnect)
+        run_node_callback(self._session.handle_disconnect)
         del self._session  # It refers back to this connection, and so to the TLS buffers.
 
     def on_ws_frame(self, transport: WSTransport, frame: WSFrame) -> None:
@@ -241,16 +241,17 @@ class DeviceConnection(WSListener):
     def _handle_message(self, message: bytes) -> None:
         if self._is_version_checked or not is_other_version(message):
             self._is_version_checked = True
-            call_or_abort(self._session.handle_frame, message)
+            if not run_node_callback(self._session.handle_frame, message):
+                self._refuse_message(WSCloseCode.POLICY_VIOLATION)
         else:
             self.send(VERSION_REFUSAL_FRAME)
             self.flush()
             self.close()
-            call_or_abort(self._session.handle_disconnect)
+            run_node_callback(self._session.handle_disconnect)
 
     def _refuse_message(self, code: WSCloseCode) -> None:
         self._send_close(code)
-        call_or_abort(self._session.handle_disconnect)
+        run_node_callback(self._session.handle_disconnect)
 
     def _send_close(self, code: WSCloseCode) -> None:
         transport = self._websocket.underlying_transport

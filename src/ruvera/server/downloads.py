@@ -11,7 +11,7 @@ from ruvera.election.record import MissingEvidenceTimeout
 from ruvera.node.evidence.fetcher import Search
 from ruvera.node.node import TallyNode
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.responses import ApiError
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ class EvidenceReader:
         if cluster_id in self._searches:
             self._fetch_slots.release()
         else:
-            search = call_or_abort(self._node.evidence.fetch, entry, handle_result)
+            search = call_for_request(self._node.evidence.fetch, entry, handle_result)
             self._searches[cluster_id] = search, asyncio.get_running_loop().create_future()
         search, result = self._searches[cluster_id]
         evidence = await asyncio.shield(result)

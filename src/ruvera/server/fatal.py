@@ -6,7 +6,8 @@ from collections.abc import Callable
 from typing import NoReturn, TypeVar, TypeVarTuple
 
 from ruvera.consensus.errors import SupersededError
-from ruvera.errors import RuveraError
+from ruvera.errors import RuveraError, VerificationError
+from ruvera.runtime import run_callback
 
 logger = logging.getLogger(__name__)
 
@@ -34,3 +35,20 @@ def call_or_abort(callback: Callable[[*ArgumentsT], ResultT], *arguments: *Argum
         return callback(*arguments)
     except Exception as error:
         abort_process(error)
+
+
+def call_for_request(
+    callback: Callable[[*ArgumentsT], ResultT], *arguments: *ArgumentsT
+) -> ResultT:
+    """Like `call_or_abort`, but a VerificationError reaches the caller, which ends its request."""
+    try:
+        return callback(*arguments)
+    except VerificationError:
+        raise
+    except Exception as error:
+        abort_process(error)
+
+
+def run_node_callback(callback: Callable[[*ArgumentsT], object], *arguments: *ArgumentsT) -> bool:
+    """Run a callback of the node under the contract of ruvera.runtime, and return its success."""
+    return call_or_abort(run_callback, callback, *arguments)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ruvera.election.closing_record import FileKeyDirectoryStore, RecordUpdate, SegmentKind
 from ruvera.errors import InputError
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_or_abort, run_node_callback
 
 logger = logging.getLogger(__name__)
 
@@ -62,4 +62,4 @@ class BackgroundKeyDirectoryStore(FileKeyDirectoryStore):
         self._start_write()
         if not self._is_closed:
             for callback, is_stored in zip(callbacks, results, strict=True):
-                call_or_abort(callback, is_stored)
+                run_node_callback(callback, is_stored)

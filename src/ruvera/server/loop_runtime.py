@@ -6,7 +6,7 @@ import operator
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from functools import reduce
+from functools import partial, reduce
 from random import Random, SystemRandom
 from typing import Any
 
@@ -14,7 +14,7 @@ from ruvera.consensus.messages import URGENT_MESSAGE_TYPES, Superseded
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.runtime import MessageT, ResultT
 from ruvera.serialization import Decoder, Record, encode
-from ruvera.server.fatal import abort_process, call_or_abort
+from ruvera.server.fatal import abort_process, run_node_callback
 from ruvera.server.peer_transport import PeerTransport
 from ruvera.server.worker_pool import WorkerPool
 
@@ -65,7 +65,7 @@ class LoopRuntime:
     ) -> None:
         """Call `on_result` with the result of `job`, which runs in a worker if one is ready."""
         self.worker_pool.submit_job(
-            job, lambda result: None if self._is_closed else on_result(result)
+            job, lambda result: self._run_callbacks([partial(on_result, result)])
         )
 
     def subscribe(
@@ -125,4 +125,4 @@ class LoopRuntime:
     def _run_callbacks(self, callbacks: Iterable[Callable[[], None]]) -> None:
         for callback in callbacks:
             if not self._is_closed:
-                call_or_abort(callback)
+                run_node_callback(callback)

@@ -11,7 +11,7 @@ from ruvera.errors import VerificationError
 from ruvera.node.node import TallyNode
 from ruvera.serialization import Decoder
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.request_body import defer_continue, read_binary_body, verify_content_length
 from ruvera.server.responses import ApiError, build_binary_response, parse_integer
 from ruvera.server.state_reader import StateReader
@@ -54,7 +54,7 @@ class MirrorHandlers:
                 async with self._poll_slots, asyncio.timeout(messages.LEDGER_POLL_TIMEOUT_S):
                     await self._commit_event.wait()
         return build_binary_response(
-            call_or_abort(self._replica.mirror_transfer.build_slice, start)
+            call_for_request(self._replica.mirror_transfer.build_slice, start)
         )
 
     async def _get_evidence(self, request: web.Request) -> web.Response:
@@ -64,7 +64,7 @@ class MirrorHandlers:
             raise ApiError(400, "bad_request", message)
         indexes = [parse_integer("indexes", text) for text in texts]
         self._reader.get_ready_state()
-        return build_binary_response(call_or_abort(self._service.read_evidence, indexes))
+        return build_binary_response(call_for_request(self._service.read_evidence, indexes))
 
     async def _get_demand(self, request: web.Request) -> web.Response:
         if not _TOKEN_PATTERN.fullmatch(token := request.query.get("token", "")):
@@ -72,7 +72,7 @@ class MirrorHandlers:
         if self._replica.is_replaying:
             raise self._reader.build_error(503, "not_ready", "this server is loading its ledger")
         return build_binary_response(
-            call_or_abort(self._service.handle_contact, bytes.fromhex(token))
+            call_for_request(self._service.handle_contact, bytes.fromhex(token))
         )
 
     async def _post_upload(self, request: web.Request) -> web.Response:
@@ -80,7 +80,7 @@ class MirrorHandlers:
         if not self._service.accepts_uploads:
             raise ApiError(409, "not_needed", "this server needs nothing from a mirror")
         body = await read_binary_body(request, self._uploads)
-        outcome = call_or_abort(self._handle_upload, body)
+        outcome = call_for_request(self._handle_upload, body)
         if isinstance(outcome, VerificationError):
             raise ApiError(400, "invalid_upload", str(outcome))
         return build_binary_response(outcome)

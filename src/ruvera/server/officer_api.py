@@ -27,7 +27,7 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.submission import RetryingSubmitter
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.request_body import read_json_body
 from ruvera.server.responses import ApiError, build_json_response, parse_integer
 from ruvera.server.state_reader import StateReader
@@ -83,7 +83,7 @@ class OfficerHandlers:
             raise ApiError(
                 409, rejection, f"amendment {amendment.sequence} is refused: {rejection}"
             )
-        call_or_abort(self._submitter.submit_if_due, encode_entry(amendment))
+        call_for_request(self._submitter.submit_if_due, encode_entry(amendment))
         return build_json_response({"status": "submitted"})
 
     async def _get_recovery(self, _request: web.Request) -> web.Response:
@@ -103,7 +103,7 @@ class OfficerHandlers:
         if rejection := judge_entry(await self._reader.fetch_voter_state(), entry).rejection:
             status = 403 if rejection == Rejection.VERIFICATION_FAILED else 409
             raise ApiError(status, rejection, f"the resumption is refused: {rejection}")
-        call_or_abort(self._submitter.submit_if_due, encode_entry(entry))
+        call_for_request(self._submitter.submit_if_due, encode_entry(entry))
         return build_json_response({"status": "submitted"})
 
     async def _get_voted(self, request: web.Request) -> web.Response:

@@ -10,7 +10,7 @@ from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.ledger.state import ElectionState
 from ruvera.node.gateway.receipts import needs_branch_confirmation
 from ruvera.node.node import TallyNode
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.responses import ApiError
 
 
@@ -41,7 +41,7 @@ class StateReader:
         if not context.replica.is_live:
             raise self.build_stale_error()
         results: asyncio.Queue[bool] = asyncio.Queue(1)
-        call_or_abort(context.replica.confirm_commits, max_age_s, results.put_nowait)
+        call_for_request(context.replica.confirm_commits, max_age_s, results.put_nowait)
         if not await results.get():
             raise self.build_stale_error()
         return context.state
@@ -51,7 +51,7 @@ class StateReader:
         context = self._node.context
         if needs_branch_confirmation(context):
             results: asyncio.Queue[bool] = asyncio.Queue(1)
-            call_or_abort(context.replica.confirm_branch, results.put_nowait)
+            call_for_request(context.replica.confirm_branch, results.put_nowait)
             if not await results.get():
                 raise self.build_stale_error()
 

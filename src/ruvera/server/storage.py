@@ -16,6 +16,7 @@ from ruvera.runtime import (
     ReplaceRecords,
     SnapshotWriter,
     Table,
+    run_callback,
 )
 from ruvera.server.database import Database, StorageError
 from ruvera.server.fatal import abort_process, call_or_abort
@@ -122,7 +123,7 @@ class GroupCommitStorage:
         self.commit_count += 1
         self._begin_commit()
         for callback in callbacks:
-            callback()
+            run_callback(callback)
 
 
 class BlockingStorage(Database):

@@ -15,7 +15,7 @@ from ruvera.node.node import TallyNode
 from ruvera.protocol.frames import Deposit
 from ruvera.serialization import Decoder
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.fatal import call_or_abort
+from ruvera.server.fatal import call_for_request
 from ruvera.server.reader_connection import move_connection
 from ruvera.server.request_body import defer_continue, read_binary_body, verify_content_length
 from ruvera.server.responses import (
@@ -93,15 +93,17 @@ class TrusteeHandlers:
             digests = _DIGESTS_DECODER.decode(body)
         except VerificationError as error:
             raise ApiError(400, "bad_request", str(error)) from error
-        return build_binary_response(call_or_abort(self._service.read_deposits, digests))
+        return build_binary_response(call_for_request(self._service.read_deposits, digests))
 
     async def _post_entry(self, request: web.Request) -> web.Response:
         trustee_index, body = await self._read_request(request)
-        return build_binary_response(call_or_abort(self._service.submit_entry, trustee_index, body))
+        return build_binary_response(
+            call_for_request(self._service.submit_entry, trustee_index, body)
+        )
 
     async def _post_missing_deposits(self, request: web.Request) -> web.Response:
         _, body = await self._read_request(request)
-        outcome = call_or_abort(self._exchange_missing_deposits, body)
+        outcome = call_for_request(self._exchange_missing_deposits, body)
         if isinstance(outcome, VerificationError):
             raise ApiError(400, "invalid_upload", str(outcome))
         return build_binary_response(outcome)

@@ -20,20 +20,21 @@ const Subtotal = defineRecordPrefix({
   commitmentDigests: Bytes,
 });
 
+// A ledger of version 4 may hold entries that omit trailing fields.
 const Entry = z.union([
   defineRecordPrefix({ tag: z.literal("recovered") }),
   defineRecordPrefix({
     tag: z.literal("election_opened"),
     electionKey: Bytes,
-    statements: z.unknown(),
-    trusteeSignatures: z.array(defineRecord({ trustee: Index, signature: Bytes })),
+    statements: z.optional(z.unknown()),
+    trusteeSignatures: z._default(z.array(defineRecord({ trustee: Index, signature: Bytes })), []),
   }),
   defineRecordPrefix({ tag: z.literal("subtotal_committed"), subtotal: Subtotal }),
   defineRecordPrefix({
     tag: z.literal("cluster_aborted"),
     clusterId: Bytes32,
-    dissolveProof: z.nullable(DissolveProof),
-    absentVoters: z.array(Index),
+    dissolveProof: z._default(z.nullable(DissolveProof), null),
+    absentVoters: z._default(z.array(Index), []),
   }),
   defineRecordPrefix({
     tag: z.literal("deposits_recorded"),

@@ -91,7 +91,7 @@ class Coordinator:
         context.runtime.subscribe(ForwardReply, self._handle_reply)
         context.runtime.subscribe(AttachMember, self._handle_attach)
         context.runtime.subscribe(EvidenceStored, self._handle_stored)
-        context.runtime.subscribe(AttestJoins, partial(attest_joins, context))
+        context.runtime.subscribe(AttestJoins, partial(attest_joins, context, self._election_clock))
         context.runtime.subscribe(JoinsAttested, self._handle_attestation)
         context.machine.subscribe_openings(self._handle_assignments)
         context.machine.subscribe(self._handle_reassignment, ClusterReassigned)

@@ -9,6 +9,7 @@ from ruvera.election.entries import compute_opening_digest
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttestJoins, JoinsAttested
+from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.roster import derive_cluster
@@ -17,11 +18,15 @@ from ruvera.protocol.roster import derive_cluster
 INITIAL_TIMEOUT_S = PEER_TIMEOUT_S / 8
 
 
-def attest_joins(context: NodeContext, sender: int, message: AttestJoins) -> None:
+def attest_joins(
+    context: NodeContext, clock: ElectionClock, sender: int, message: AttestJoins
+) -> None:
     """Send the attestation for `message` to `sender`, or raise VerificationError."""
     manifest, electorate = context.manifest, context.electorate
     if not context.replica.is_ready:
         return  # This ledger may lack an amendment that withdrew a key.
+    if not clock.may_attest_ballots():
+        return
     cluster_id = derive_cluster(manifest, message.nonce, message.headers).cluster_id
     headers = {header.voter_index: header for header in message.headers}
     for voter in message.voter_indexes:

@@ -156,12 +156,17 @@ def has_current_key(context: NodeContext, frame: Open) -> bool:
     return has_key and context.electorate.get_public_key(frame.voter_index) == frame.voter_key
 
 
-def verify_period(clock: ElectionClock) -> None:
-    """Verify that voting is open or in its grace, during which any voter is admitted."""
+def verify_opening(clock: ElectionClock) -> None:
+    """Verify that voting has opened."""
     _verify_period_is_known(clock)
-    if clock.period is Period.CLOSED:
-        raise RefusalError(RefusalReason.CLOSED)
     if clock.period is Period.BEFORE_OPENING:
         raise RefusalError(RefusalReason.NOT_OPEN)
+
+
+def verify_period(clock: ElectionClock) -> None:
+    """Verify that voting is open or in its grace, during which any voter is admitted."""
+    verify_opening(clock)
+    if clock.period is Period.CLOSED:
+        raise RefusalError(RefusalReason.CLOSED)
     if clock.has_grace_expired():
         raise UndecidedError  # Either the end of the grace or an extension is about to commit.

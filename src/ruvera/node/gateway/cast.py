@@ -283,7 +283,8 @@ class Cast(Arrival):
     def _follow_cluster(self, relay: MemberRelay, cluster_id: bytes, now_s: float) -> None:
         self._set_state(CastState.CLUSTER)
         state, actions = self._context.state, self._actions
-        end_index = state.get_cluster_end_index(cluster_id)
+        # The Hello may name a set, which excludes nobody and has no certificate.
+        end_index = state.cluster_end_indexes.get(cluster_id)
         if end_index is not None and end_index != state.closed_index:
             self._set_state(CastState.EXCLUDING)
             actions.append(SendExclusion(cluster_id, end_index))

@@ -194,6 +194,7 @@ class CastScheduler:
             self._driver.perform_actions(cast, cast.wait_for_set())
             return
         if cast.hello.cluster_id is not None:
+            admission.verify_opening(self._clock)
             actions = cast.admit()
         else:
             if not has_seat:

@@ -87,6 +87,10 @@ class ElectionClock:
         """Return whether no voter may be admitted or seated. An extension can reverse that."""
         return self._has_signed_close or self.get_remaining_grace_s() == 0
 
+    def may_attest_ballots(self) -> bool:
+        """Return whether voting has opened. Every ballot needs an honest server's attestation."""
+        return self.period is not Period.BEFORE_OPENING
+
     def is_opening_ahead(self) -> bool:
         """Return whether a majority's clocks are before the opening time, as a refusal requires."""
         return self._time.is_majority_before(self._context.manifest.opens_at_s)
