@@ -77,7 +77,7 @@ def test_merge_excuses_an_outage_only_if_the_observer_reached_no_quorum(
 
 @pytest.mark.parametrize(
     ("counted_count", "expected_causes"),
-    [(10, {}), (1, {"too_few_voters": 9}), (0, {"deposited": 10})],
+    [(10, {}), (1, {"deposited": 9}), (0, {"deposited": 10})],
 )
 def test_ten_uncounted_deposits_have_no_permitted_cause(counted_count, expected_causes):
     fields = {"cast_s": 1, "deposit_s": 3, "vanished": True, "outcome": "vanished"}
@@ -85,3 +85,27 @@ def test_ten_uncounted_deposits_have_no_permitted_cause(counted_count, expected_
     devices = build_device_report(records, [], range(counted_count))
     assert count_causes(devices, None, (), None) == expected_causes
     assert devices.stay_histogram == {2000: 10}
+
+
+@pytest.mark.parametrize(
+    ("ballot_count", "proven_count", "ledger_count", "expected_causes"),
+    [
+        (0, 9, 9, {"too_few_voters": 9}),
+        (0, 5, 9, {"too_few_voters": 9}),
+        (0, 9, 10, {"deposited": 9, "recorded": 1}),
+        (24_575, 9, 287, {"deposited": 9, "recorded": 278}),
+        (200, 1, 1, {"deposited": 1}),
+        (200, 0, 1, {"recorded": 1}),
+        (200, 1, 0, {"deposited": 1}),
+    ],
+)
+def test_uncounted_deposit_is_permitted_only_if_under_ten_members_voted(
+    ballot_count, proven_count, ledger_count, expected_causes
+):
+    """K713: a run with 24,575 ballots and 287 uncounted deposits passed."""
+    fields = {"cast_s": 1, "deposit_s": 3, "vanished": True, "outcome": "vanished"}
+    records = [create_record(index, **fields, cluster_id=None) for index in range(proven_count)]
+    servers = replace(SERVERS, ballot_count=ballot_count, uncounted_deposit_count=ledger_count)
+    causes = count_causes(build_device_report(records, []), servers, (), None)
+    assert causes == expected_causes
+    assert bool(select_unpermitted_causes(causes)) == (ballot_count + ledger_count >= 10)

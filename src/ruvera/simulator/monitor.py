@@ -187,6 +187,19 @@ class Monitor:
 
         return await retry_request(fetch_pages, timeout_s=30)
 
+    async def fetch_uncounted_count(self, results: list[ServerResult]) -> int:
+        """Return how many deposits the closed ledger leaves uncounted, or 0 without a result."""
+        index = next((result.server for result in results if result.counts is not None), None)
+        if index is None:
+            return 0
+
+        async def fetch_count() -> int:
+            if (deposits := (await self._clients[index].get_status()).deposits) is None:
+                raise RuveraError(f"the status of server {index} has no deposits")
+            return deposits.uncounted_count
+
+        return await retry_request(fetch_count, timeout_s=30)
+
     async def _fetch_statuses(
         self, indexes: list[int], timeout_s: float = _REQUEST_TIMEOUT_S
     ) -> list[StatusResponse | None]:

@@ -66,5 +66,6 @@ async def observe_election(
         close_to_result_s=close_to_result_s,
         grace_s=manifest.grace_s,
         set_ballot_count=sum(len(item.voter_indexes) for item in subtotals if item.kind == "set"),
+        uncounted_deposit_count=await monitor.fetch_uncounted_count(results),
     )
     return Observation(report, subtotals)

@@ -98,6 +98,7 @@ class ServerReport(msgspec.Struct, kw_only=True):
     close_to_result_s: float
     grace_s: float = 0
     set_ballot_count: int = 0
+    uncounted_deposit_count: int = 0
 
 
 class DeviceReport(msgspec.Struct, kw_only=True):

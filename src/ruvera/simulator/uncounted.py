@@ -20,7 +20,10 @@ from ruvera.simulator.report import (
 )
 
 LOST_MAJORITY = "lost_majority"
-PERMITTED_CAUSES = frozenset({"too_few_voters", LOST_MAJORITY, DRIVER_LATE})
+TOO_FEW_VOTERS = "too_few_voters"
+# The ledger has the deposit, but no device has verified its proof.
+RECORDED = "recorded"
+PERMITTED_CAUSES = frozenset({TOO_FEW_VOTERS, LOST_MAJORITY, DRIVER_LATE})
 # A shorter time without a leader is an election, not an outage.
 _MIN_OUTAGE_S = 10
 _UNREACHABLE = "unreachable"
@@ -36,7 +39,7 @@ def count_causes(
     faults: Sequence[InjectedFault] | None,
     quorum: int | None,
 ) -> dict[str, int]:
-    """Count the uncounted casts by cause.
+    """Count the uncounted casts, and the ledger's other uncounted deposits, by cause.
 
     `faults` is None in a fleet. Without a `quorum`, any outage counts.
     """
@@ -45,11 +48,19 @@ def count_causes(
         faults = _infer_faults(servers) if faults is None else faults
         outages = _limit_outages(outages, faults, len(servers.samples) - quorum)
     depositors = {cast.voter_index for cast in devices.uncounted_casts if cast.reason == DEPOSITED}
+    deposit_count = max(len(depositors), servers.uncounted_deposit_count if servers else 0)
+    # A shard knows only its own devices. The merged report decides for the fleet.
+    voter_count = (
+        servers.ballot_count + deposit_count if servers else sum(devices.outcomes.values())
+    )
+    has_too_few_voters = voter_count < PROMISED_MIN_SET_SIZE
     causes = Counter[str]()
+    if unproven_count := deposit_count - len(depositors):
+        causes[TOO_FEW_VOTERS if has_too_few_voters else RECORDED] = unproven_count
     for cast in devices.uncounted_casts:
         cause = cast.reason
-        if cause == DEPOSITED and len(depositors) < PROMISED_MIN_SET_SIZE:
-            cause = "too_few_voters"
+        if cause == DEPOSITED and has_too_few_voters:
+            cause = TOO_FEW_VOTERS
         elif cause == "no_receipt" and any(start <= cast.finish_s <= end for start, end in outages):
             cause = LOST_MAJORITY
         causes[cause] += 1
