@@ -1,5 +1,7 @@
 # K469: held fallbacks can exceed the reserve
 
+The draw and the share below were deleted in 0.7.0, for a [constant reserve](../decisions/constant-reserve.md).
+
 **Fixed.** A model's review found it, with honest servers.
 
 **Cause.** A set takes at most 500 fallbacks, and needs ten exclusive deposits. The reserve grows with the fallbacks that the ledger has, but a congested gateway holds them in memory.

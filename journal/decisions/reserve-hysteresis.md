@@ -1,5 +1,7 @@
 # Hysteresis for the reserve, and fallbacks in a surge
 
+**Deleted in 0.7.0**, with its benchmark, since the [reserve is constant](constant-reserve.md).
+
 ## Problem
 
 On 200 machines, 0.3% of the casts at 40,000 a minute got no roster and waited 7 to 16 s for a set. With the reference ballot at 20,000 a minute it was 1.1%, which made the p99 4.9 s.

@@ -41,7 +41,7 @@ def write_set_record(
 
     Voter 0 has a reissued code, and voter 10 a fallback deposit. The attesters verify nothing.
     """
-    ledger = open_deposit_ledger(30)
+    ledger = open_deposit_ledger(40)
     election, key = ledger.election, ledger.state.election_key
     append_amendment(ledger, "reissue", voter_index=0, public_key=REISSUED_KEY.public_key)
     voter_keys = {} if uses_old_code else {0: REISSUED_KEY}
@@ -63,13 +63,16 @@ def write_set_record(
     kept_log = list(ledger.log)
     ledger.append_entry(ledger.attest_deposits(summaries))
     ledger.check_deposits()
-    open_set = ledger.open_set(has_statements=True)
     if is_restored:
+        open_set = ledger.open_whole_set()
         restoration, ledger = create_restoration(ledger), DepositLedgerBuilder(election, kept_log)
         ledger.append_recovery(range(ledger.manifest.quorum))
         ledger.resume_voting()
         assert ledger.append_entry(restoration).is_accepted
-    assert len(ledger.record_deposits([3, 20, 21]).conflicts) == 1
+        assert len(ledger.record_deposits([3, 20, 21]).conflicts) == 1
+    else:
+        ledger.end_grace()
+        open_set = ledger.open_set()
     electorate = None if uses_old_code else Electorate(election.roll, ledger.state.amendments)
     subtotal, evidence = create_set_evidence(election, key, deposits, electorate=electorate)
     completion = decode_evidence(evidence).completion
@@ -82,7 +85,7 @@ def write_set_record(
 
 
 def test_certificate_names_the_trustees_and_every_uncounted_deposit(tmp_path):
-    write_set_record(tmp_path)
+    write_set_record(tmp_path, is_restored=True)
     certificate = verify_record(tmp_path).certificate
     assert (certificate.result.counts, certificate.set_ballot_count) == ((6, 5), 11)
     write_certificate(certificate, tmp_path)
@@ -101,7 +104,7 @@ def test_certificate_names_the_trustees_and_every_uncounted_deposit(tmp_path):
 def test_helpdesk_and_receipt_name_an_uncounted_deposit_of_the_record(tmp_path):
     record_path, codes_path = tmp_path / "record", tmp_path / "codes.csv"
     record_path.mkdir()
-    write_codes_file(write_set_record(record_path), codes_path)
+    write_codes_file(write_set_record(record_path, is_restored=True), codes_path)
     options = ["--election", str(record_path), "--record", str(record_path)]
     for voter, is_depositor in (20, True), (22, False):
         for arguments, denial in (
@@ -113,8 +116,9 @@ def test_helpdesk_and_receipt_name_an_uncounted_deposit_of_the_record(tmp_path):
             assert ("was deposited, but is not counted" in output) == is_depositor
 
 
-def test_record_with_a_restored_set_verifies(tmp_path):
-    write_set_record(tmp_path, is_restored=True)
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_record_with_a_restored_set_verifies(tmp_path, is_restored):
+    write_set_record(tmp_path, is_restored=is_restored)
     assert verify_record(tmp_path).certificate.result.counts == (6, 5)
 
 
@@ -171,7 +175,7 @@ async def test_export_buffers_a_large_set_as_several_clusters():
 
 
 def test_changed_conflict_in_a_verdict_is_named(tmp_path):
-    write_set_record(tmp_path)
+    write_set_record(tmp_path, is_restored=True)
     path = tmp_path / "ledger.jsonl"
     path.write_text(path.read_text().replace('"has_deposit"', '"barred"'))
     with pytest.raises(VerificationError, match=r"voter 3: barred.* rules .*voter 3: has_deposit"):

@@ -30,6 +30,7 @@ from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Counted, DepositRequest
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.client.commands import run_command
+from tests.end_to_end.deposits import deposit_exclusively
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
@@ -55,7 +56,7 @@ def ledger(tmp_path):
 
 
 async def test_vote_and_receipt_on_real_servers(tmp_path):
-    async with LocalCluster(tmp_path, server_count=3, roll_size=10) as cluster:
+    async with LocalCluster(tmp_path, server_count=3, roll_size=22) as cluster:
 
         async def run_in_thread(*arguments, stdin=None):
             return await asyncio.to_thread(
@@ -77,14 +78,22 @@ async def test_vote_and_receipt_on_real_servers(tmp_path):
         )
         assert "no receipt" in (await run_in_thread("receipt", "--code", code)).stderr
         assert "no result yet" in (await run_in_thread("result")).stderr
-        assert "Turnout:  0 of 10" in (await run_in_thread("status")).stdout
+        assert "Turnout:  0 of 22" in (await run_in_thread("status")).stdout
 
         path = tmp_path / "receipt.json"
         clients = [
             VoterClient(manifest, key, cluster.get_credential(index), MemoryStateStore())
             for index in range(1, 10)
         ]
-        vote, *results = await asyncio.gather(
+
+        async def replace_reserve():
+            async with ApiClient(manifest) as api:
+                while (await api.get_status()).deposits.waiting_count < 10:
+                    await asyncio.sleep(0.1)
+            await deposit_exclusively(cluster, range(10, 22))
+
+        _, vote, *results = await asyncio.gather(
+            replace_reserve(),
             run_in_thread(
                 "vote", "--output", path, stdin=f"{code}\n{manifest.options[1].upper()}\n"
             ),

@@ -7,18 +7,18 @@ import time
 import pytest
 
 from ruvera.client.api import ApiClient
-from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
 from ruvera.election.manifest import DEFAULT_GRACE_S
 from ruvera.simulator.local_cluster import LocalCluster
 from ruvera.simulator.monitor import try_request
 from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera
+from tests.end_to_end.deposits import MAX_PENDING_COUNT, cast_until_counted
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
 
 VOTER_COUNT = 24
-EXPECTED_COUNTS = (16, 8)
+ROLL_SIZE = VOTER_COUNT + MAX_PENDING_COUNT
+EXPECTED_COUNTS = (16 + MAX_PENDING_COUNT, 8)
 VOTING_PERIOD_S = 30
 TIMEOUT_S = 180
 
@@ -32,12 +32,8 @@ def prepare_server_environment(tmp_path, monkeypatch):
 
 
 async def cast_ballots(cluster):
-    clients = [
-        VoterClient(cluster.manifest, None, cluster.get_credential(index), MemoryStateStore())
-        for index in range(VOTER_COUNT)
-    ]
-    casts = [client.cast(int(index % 3 == 0)) for index, client in enumerate(clients)]
-    assert all(result.receipt for result in await asyncio.gather(*casts))
+    choices = {index: int(index % 3 == 0) for index in range(VOTER_COUNT)}
+    assert all(result.receipt for result in await cast_until_counted(cluster, choices, VOTER_COUNT))
 
 
 async def wait_for_response(request, predicate=lambda _: True):
@@ -62,7 +58,7 @@ async def find_follower(cluster):
 
 
 async def test_five_of_eight_servers_obtain_the_result_only_after_recover(tmp_path):
-    async with LocalCluster(tmp_path, server_count=8, roll_size=VOTER_COUNT) as cluster:
+    async with LocalCluster(tmp_path, server_count=8, roll_size=ROLL_SIZE) as cluster:
         await cluster.start(time.time(), time.time() + VOTING_PERIOD_S)
         await cluster.wait_until_open()
         await cast_ballots(cluster)
@@ -90,7 +86,7 @@ async def test_five_of_eight_servers_obtain_the_result_only_after_recover(tmp_pa
 
 
 async def test_result_is_exact_with_one_malicious_replica(tmp_path):
-    async with FaultyCluster(tmp_path, server_count=5, roll_size=VOTER_COUNT) as cluster:
+    async with FaultyCluster(tmp_path, server_count=5, roll_size=ROLL_SIZE) as cluster:
         # The malicious server can delay the deposits for the whole of a short grace.
         await cluster.start(time.time(), time.time() + VOTING_PERIOD_S, DEFAULT_GRACE_S)
         await cluster.wait_until_open()
@@ -105,7 +101,7 @@ async def test_result_is_exact_with_one_malicious_replica(tmp_path):
 
 
 async def test_status_names_a_follower_with_a_slow_disk(tmp_path):
-    async with FaultyCluster(tmp_path, server_count=5, roll_size=VOTER_COUNT) as cluster:
+    async with FaultyCluster(tmp_path, server_count=5, roll_size=ROLL_SIZE) as cluster:
         await cluster.start(time.time(), time.time() + 3600)
         await cluster.wait_until_open()
         slow_index = await find_follower(cluster)

@@ -9,37 +9,35 @@ import time
 import pytest
 
 from ruvera.client.api import ApiClient
-from ruvera.client.state_store import MemoryStateStore
-from ruvera.client.voter import VoterClient
 from ruvera.simulator.monitor import try_request
 from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera, start_ruvera, wait_for_output
+from tests.end_to_end.deposits import MAX_PENDING_COUNT, cast_until_counted
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
 
 VOTER_COUNT = 20
+ROLL_SIZE = VOTER_COUNT + MAX_PENDING_COUNT
 VOTING_PERIOD_S = 3600
 TIMEOUT_S = 180
 MIRROR_COMMAND = "mirror --election election --data mirror"
 
 
-async def wait_for_mirror(directory, **expected_fields):
+async def wait_for_mirror(directory, min_ballot_count=0, **expected_fields):
     """Wait for a status file with `expected_fields` that is written after this call."""
     path = directory / "mirror/status.json"
     path.unlink(missing_ok=True)
     async with asyncio.timeout(TIMEOUT_S):
         while not (
-            path.exists() and expected_fields.items() <= json.loads(path.read_text()).items()
+            path.exists()
+            and expected_fields.items() <= (status := json.loads(path.read_text())).items()
+            and status["ballot_count"] >= min_ballot_count
         ):
             await asyncio.sleep(0.1)
 
 
 async def cast_ballots(cluster):
-    clients = [
-        VoterClient(cluster.manifest, None, cluster.get_credential(index), MemoryStateStore())
-        for index in range(VOTER_COUNT)
-    ]
-    results = await asyncio.gather(*(client.cast(1) for client in clients))
+    results = await cast_until_counted(cluster, dict.fromkeys(range(VOTER_COUNT), 1), VOTER_COUNT)
     assert all(result.receipt for result in results)
 
 
@@ -71,7 +69,7 @@ async def cluster(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     set_clock(time.time())
     with extend_python_path():
-        async with FaultyCluster(tmp_path, server_count=3, roll_size=VOTER_COUNT) as cluster:
+        async with FaultyCluster(tmp_path, server_count=3, roll_size=ROLL_SIZE) as cluster:
             await cluster.start(time.time(), time.time() + VOTING_PERIOD_S)
             await cluster.wait_until_open()
             yield cluster
@@ -87,7 +85,7 @@ async def test_snapshots_of_all_machines_lose_no_receipt(cluster, tmp_path):
         await start_processes(cluster.processes)
         await cluster.wait_until_open()
         await cast_ballots(cluster)
-        await wait_for_mirror(tmp_path, ballot_count=VOTER_COUNT, missing_evidence_count=0)
+        await wait_for_mirror(tmp_path, min_ballot_count=VOTER_COUNT, missing_evidence_count=0)
         await kill_processes(cluster)
         copy_directories(tmp_path / "backup", tmp_path)
         await start_processes(cluster.servers)
@@ -114,4 +112,4 @@ async def test_key_directories_and_a_mirror_yield_the_whole_record(cluster, tmp_
         run_ruvera(tmp_path, "export --election election --output record")
     run_ruvera(tmp_path, "export --election election --data mirror --output mirror-record")
     for name in ("record", "mirror-record"):
-        assert f"{VOTER_COUNT} ballots" in run_ruvera(tmp_path, f"verify {name}")
+        assert f"{ROLL_SIZE} ballots" in run_ruvera(tmp_path, f"verify {name}")

@@ -14,11 +14,12 @@ from ruvera.election.receipt import encode_receipt
 from ruvera.simulator.monitor import try_request
 from tests.admin.server_launcher import set_clock
 from tests.end_to_end.commands import run_ruvera
-from tests.end_to_end.deposits import LARGE_ROLL_SIZE
+from tests.end_to_end.deposits import MAX_PENDING_COUNT, cast_until_counted
 from tests.end_to_end.faulty_server import FaultyCluster
 from tests.end_to_end.harness import extend_python_path
 
 VOTER_COUNT = 24
+ROLL_SIZE = VOTER_COUNT + 2 * MAX_PENDING_COUNT
 TIMEOUT_S = 180
 OPTIONS = "--election election"
 
@@ -31,12 +32,11 @@ def prepare_server_environment(tmp_path, monkeypatch):
         yield
 
 
-async def cast_ballots(cluster, stores):
-    clients = [
-        VoterClient(cluster.manifest, None, cluster.get_credential(index), store)
-        for index, store in stores.items()
-    ]
-    return [item.receipt for item in await asyncio.gather(*(c.cast(0) for c in clients))]
+async def cast_ballots(cluster, indexes, stores, first_later_index):
+    results = await cast_until_counted(
+        cluster, dict.fromkeys(indexes, 0), first_later_index, stores
+    )
+    return [item.receipt for item in results]
 
 
 async def wait_for_status(cluster, predicate):
@@ -76,12 +76,14 @@ async def test_each_reporter_exposes_a_rollback_and_the_certificate_lists_it(tmp
         return [item.code for item in status.blocker_details] == ["rollback"]
 
     stores = {index: MemoryStateStore() for index in range(VOTER_COUNT)}
-    async with FaultyCluster(tmp_path, server_count=5, roll_size=LARGE_ROLL_SIZE) as cluster:
+    async with FaultyCluster(tmp_path, server_count=5, roll_size=ROLL_SIZE) as cluster:
         await cluster.start(time.time(), time.time() + 3600)
         await cluster.wait_until_open()
-        await cast_ballots(cluster, dict(list(stores.items())[:12]))
+        await cast_ballots(cluster, range(12), stores, VOTER_COUNT)
         await restart_servers(cluster, create_snapshot)
-        receipts = await cast_ballots(cluster, dict(list(stores.items())[12:]))
+        receipts = await cast_ballots(
+            cluster, range(12, VOTER_COUNT), stores, ROLL_SIZE - MAX_PENDING_COUNT
+        )
         for trustee in cluster.trustees:  # A running trustee would repair each rollback.
             await trustee.kill()
         (tmp_path / "receipt.json").write_bytes(encode_receipt(receipts[0]))
@@ -96,7 +98,8 @@ async def test_each_reporter_exposes_a_rollback_and_the_certificate_lists_it(tmp
         await wait_for_status(cluster, is_reported)
 
         await restart_servers(cluster, restore_snapshot)
-        cast = asyncio.ensure_future(cast_ballots(cluster, {12: stores[12]}))
+        client = VoterClient(cluster.manifest, None, cluster.get_credential(12), stores[12])
+        cast = asyncio.ensure_future(client.cast(0))
         await wait_for_status(cluster, is_reported)
         cast.cancel()
         async with ApiClient(cluster.manifest) as api:

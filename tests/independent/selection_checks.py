@@ -55,7 +55,7 @@ class DepositReplay:
             if entry.is_accepted and (apply := getattr(self, f"apply_{entry.tag}", None)):
                 apply(entry, *entry.fields)
             elif (entry.tag, entry.rejection) == ("set_opened", "set_too_small"):
-                _, exclusive_count = self.select_deposits(entry.fields[0], entry.fields[4])
+                _, exclusive_count = self.select_deposits(entry.fields[0])
                 if exclusive_count >= MIN_SET_SIZE:
                     self.report_violation(entry, "is rejected, although it fills a set")
 
@@ -86,12 +86,12 @@ class DepositReplay:
                 (exclusive if is_exclusive else others).append(deposit)
         return exclusive, others
 
-    def select_deposits(self, trustees, statements):
+    def select_deposits(self, trustees):
         """Return the deposits of the set in order, and the number of exclusive ones."""
         exclusive, others = self.split_available(trustees)
         fallback_voters = {i for i, item in self.pending.items() if not self.is_exclusive(item)}
         is_unlocked = (
-            (statements or self.has_grace_ended)
+            self.has_grace_ended
             and not self.open_clusters
             and len(exclusive) + len(others) == len(self.pending)
             and (len(others) <= self.limit or len(others) == len(fallback_voters))
@@ -100,8 +100,7 @@ class DepositReplay:
             set_count = ceil(max(len(exclusive), len(others)) / self.limit)
             reserve_size = 10 * (min(set_count, len(exclusive) // 10) - 1)
         else:
-            voter_count = len(fallback_voters | set(self.map_reservations()))
-            reserve_size = 10 * max(1, ceil(voter_count / self.limit)) + 2
+            reserve_size = 12
         exclusive = exclusive[: max(0, min(self.limit, len(exclusive) - reserve_size))]
         deposits = sorted(exclusive + others[: self.limit], key=lambda item: item.number)
         return deposits, len(exclusive)
@@ -202,11 +201,11 @@ class DepositReplay:
 
     def apply_set_opened(self, entry, trustees, *fields):
         record = self.record
-        deposits, exclusive_count = self.select_deposits(trustees, fields[-1])
+        deposits, exclusive_count = self.select_deposits(trustees)
         if exclusive_count < MIN_SET_SIZE or len(set(trustees)) != self.threshold:
             self.report_violation(entry, f"has {exclusive_count} exclusive deposits of {trustees}")
-        if fields[-1] and record.count_statement_signers(entry) <= record.fault_limit:
-            self.report_violation(entry, "unlocks the reserve without f + 1 statements")
+        if any(fields):
+            self.report_violation(entry, "has fields that only version 4 allows")
         recovery_digest = record.compute_recovery_digest(entry.index)
         encoded_deposits = msgpack.encode([deposit.fields for deposit in deposits])
         context = (record.manifest_digest, record.get_election_key(), recovery_digest)

@@ -65,6 +65,8 @@ class DepositModel:
         return sum(map(self.is_exclusive, self.pending))
 
     def compute_reserve_size(self):
+        if not self.manifest.has_version_4_rules:
+            return MIN_SET_SIZE + 2
         voters = self.reserved | {voter for voter in self.pending if not self.is_exclusive(voter)}
         return max(MIN_SET_SIZE, MIN_SET_SIZE * ceil(len(voters) / self.max_per_kind)) + 2
 
@@ -192,7 +194,8 @@ class DepositModel:
     def _open_set(self, entry, verdict, recovery_digest):
         selection = self.select_voters(entry.trustees, bool(entry.statements))
         is_current = not entry.statements or (
-            (entry.recovery_digest, entry.deposit_count, entry.cluster_count)
+            self.manifest.has_version_4_rules
+            and (entry.recovery_digest, entry.deposit_count, entry.cluster_count)
             == (recovery_digest, self.recorded_count, self.cluster_count)
         )
         assert verdict.is_accepted == (selection is not None and is_current)

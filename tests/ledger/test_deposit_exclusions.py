@@ -90,7 +90,7 @@ def test_set_id_differs_if_one_voter_has_another_deposit(ledger):
             branch.attest_deposits([replace(summaries[0], digest=digest), *summaries[1:]])
         )
         branch.check_deposits()
-        set_ids.add(branch.open_set(has_statements=True).set_id)
+        set_ids.add(branch.open_whole_set().set_id)
     assert len(set_ids) == 2
 
 

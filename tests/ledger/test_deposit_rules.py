@@ -88,7 +88,35 @@ def test_set_needs_a_threshold_of_distinct_trustees_and_leaves_the_reserve(ledge
     assert ledger.open_set().voter_indexes == tuple(range(10))
 
 
-def test_reserve_is_unlocked_only_by_current_statements_of_an_honest_server(ledger):
+@pytest.mark.parametrize(("version", "expected_count"), [(4, 10), (5, 20)])
+def test_reserve_grows_with_the_fallbacks_only_in_version_4(version, expected_count):
+    ledger = open_deposit_ledger(1100, version=version)
+    deposit_and_check(ledger, range(32))
+    deposit_and_check(ledger, range(32, 533), is_exclusive=False)
+    assert ledger.open_set().exclusive_count == expected_count
+
+
+def test_no_statements_unlock_the_reserve_before_the_grace_ends(ledger):
+    """K704: later members had no reserve."""
+    deposit_and_check(ledger, range(12))
+    entry = ledger.state.create_unlocking_entry(ledger.trustees)
+    assert get_rejection(ledger, add_statements(ledger.election, entry, range(5))) == "malformed"
+    assert ledger.open_set() is None
+    ledger.end_grace()
+    assert ledger.open_set().voter_indexes == tuple(range(12))
+
+
+def test_exclusive_deposit_of_a_reserved_voter_is_no_part_of_the_reserve(ledger):
+    """A second device has deposited, and the first one's cluster would delete that deposit."""
+    ledger.open_cluster(range(11, 23))
+    ledger.record_deposits(range(12))
+    assert ledger.state.is_needed_for_reserve(50)
+    ledger.record_deposits([23])
+    assert not ledger.state.is_needed_for_reserve(50)
+
+
+def test_version_4_unlocks_the_reserve_only_by_current_statements_of_an_honest_server():
+    ledger = open_deposit_ledger(version=4)
     deposit_and_check(ledger, range(10))
     unsigned_entry = ledger.state.create_unlocking_entry(ledger.trustees)
     entry = add_statements(ledger.election, unsigned_entry, range(2))

@@ -23,16 +23,16 @@ from msgspec.structs import astuple, replace
 
 from ruvera.election import entries
 from ruvera.election.amendments import AmendmentKind
-from ruvera.election.deposit_entries import DepositSummary, DepositVoided
+from ruvera.election.deposit_entries import DepositSummary
+from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import Phase
-from ruvera.protocol.deposit import compute_deposit_digest, get_encrypted_share
-from ruvera.protocol.deposit_shares import create_void_proof
+from ruvera.protocol.deposit import compute_deposit_digest
 from tests.ledger.deposit_model import DepositModel
 from tests.ledger.round_follower import verify_random_rounds
 from tests.simulation.harness.disk import run_snapshot_writer
-from tests.support.deposit_ballots import create_test_deposit
+from tests.support.deposit_ballots import create_test_deposit, create_void_entry
 from tests.support.deposit_ledgers import DepositLedgerBuilder, open_deposit_ledger
 from tests.support.ledgers import add_signature, get_state_fields, sign_checkpoint
 
@@ -43,17 +43,13 @@ RANDOMS = st.integers(0, 2**32).map(Random)
 
 
 @cache
-def create_voidable_deposit(trustee_count, voter):
+def create_voidable_deposit(trustee_count, version, voter):
     """Return the digest of a deposit with an invalid share for trustee 0, and its void entry."""
-    ledger = open_deposit_ledger(VOTER_COUNT, trustee_count)
+    ledger = open_deposit_ledger(VOTER_COUNT, trustee_count, version)
     election, manifest = ledger.election, ledger.manifest
     deposit = create_test_deposit(election, ledger.state.election_key, voter, invalid_trustees=[0])
-    share, key = (
-        get_encrypted_share(manifest, deposit, 0),
-        election.trustee_identities[0].exchange_key,
-    )
-    proof = create_void_proof(manifest, deposit.public, 0, key, share, Random(voter))
-    return compute_deposit_digest(manifest.digest, deposit.public), DepositVoided(voter, 0, proof)
+    digest = compute_deposit_digest(manifest.digest, deposit.public)
+    return digest, create_void_entry(election, deposit, 0)
 
 
 class ObservedLedger(DepositLedgerBuilder):
@@ -90,7 +86,9 @@ class ObservedLedger(DepositLedgerBuilder):
             key: tuple(members) for key, members in model.sets.items()
         }
         assert deposits.pending.exclusive_count == model.count_exclusive()
-        assert deposits.reserve_size == model.compute_reserve_size()
+        assert deposits.pending.unreserved_exclusive_count == sum(
+            map(model.is_exclusive, model.pending.keys() - model.reserved)
+        )
         assert deposits.pending.count_unchecked(0) == sum(
             0 not in item.checks for item in model.pending.values()
         )
@@ -105,9 +103,11 @@ class ObservedLedger(DepositLedgerBuilder):
 
 
 class DepositMachine(RuleBasedStateMachine):
+    version = MANIFEST_VERSION
+
     @initialize(trustee_count=st.sampled_from([4, 7]), rng=RANDOMS)
     def open_election(self, trustee_count, rng):
-        ledger = open_deposit_ledger(VOTER_COUNT, trustee_count)
+        ledger = open_deposit_ledger(VOTER_COUNT, trustee_count, self.version)
         self.ledger = ObservedLedger(ledger.election, ledger.log)
         self.opened_size = len(ledger.log)
         self.dropped_payloads, self.dissolve_proofs = [], {}
@@ -143,7 +143,7 @@ class DepositMachine(RuleBasedStateMachine):
     @rule(voter=st.integers(0, 5), rng=RANDOMS)
     def record_invalid_deposit(self, voter, rng):
         ledger = self.ledger
-        digest, void = create_voidable_deposit(ledger.manifest.trustee_count, voter)
+        digest, void = create_voidable_deposit(ledger.manifest.trustee_count, self.version, voter)
         key = ledger.state.amendments.get_granted_key(voter)
         ledger.append_entry(ledger.attest_deposits([DepositSummary(voter, key, True, digest)]))
         if rng.random() < 0.3:
@@ -366,7 +366,9 @@ class DepositMachine(RuleBasedStateMachine):
 
 
 @pytest.mark.timeout(300)
-def test_random_ledgers_follow_the_model():
+@pytest.mark.parametrize("version", [4, MANIFEST_VERSION])
+def test_random_ledgers_follow_the_model(monkeypatch, version):
+    monkeypatch.setattr(DepositMachine, "version", version)
     test_settings = settings(
         max_examples=60,
         stateful_step_count=40,

@@ -16,14 +16,15 @@ def dropped():
     ledger = open_deposit_ledger()
     ledger.record_deposits(range(12))
     ledger.check_deposits()
-    assert ledger.open_set(has_statements=True)
+    ledger.kept_size = len(ledger.log)
+    assert ledger.open_whole_set()
     return ledger
 
 
 @pytest.fixture
 def ledger(dropped):
-    """The branch after a recovery that has dropped only that entry."""
-    ledger = DepositLedgerBuilder(dropped.election, dropped.log[:-1])
+    """The branch after a recovery that has dropped that entry, and the reserve that it left."""
+    ledger = DepositLedgerBuilder(dropped.election, dropped.log[: dropped.kept_size])
     assert ledger.append_recovery(range(ledger.manifest.quorum)).is_accepted
     ledger.resume_voting()
     return ledger

@@ -26,7 +26,7 @@ def dropped():
     ledger.kept_size = len(ledger.log)
     ledger.record_deposits(range(5, 10))
     ledger.check_deposits()
-    assert ledger.open_set(has_statements=True)
+    assert ledger.open_whole_set()
     return ledger
 
 
@@ -89,7 +89,7 @@ def test_restored_fallback_replaces_its_upgrade_but_not_the_reverse(is_upgrade_d
     dropped.append_entry(dropped.attest_deposits([member]))
     dropped.record_deposits(range(10))
     dropped.check_deposits()
-    assert dropped.open_set(has_statements=True)
+    assert dropped.open_whole_set()
     ledger = DepositLedgerBuilder(dropped.election, kept_log)
     assert ledger.append_recovery(range(ledger.manifest.quorum)).is_accepted
     ledger.resume_voting()

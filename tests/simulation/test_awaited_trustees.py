@@ -8,7 +8,9 @@ def list_awaited_trustees(election):
 def test_running_trustees_are_never_awaited(standing_election):
     election = standing_election
     election.add_leaving_devices(12, spread_s=10)
-    for _ in range(400):
+    for index in range(400):
+        if index == 150:
+            election.add_leaving_devices(10, spread_s=10, is_exclusive=True)
         election.world.run_for(0.1)
         assert not list_awaited_trustees(election)
     assert election.get_state().deposits.set_count

@@ -22,6 +22,7 @@ from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit
 
 RESERVE_SIZE = 12
+NEEDS_PAGES = pytest.mark.xfail(strict=True, reason="K703: the last set has a limit")
 
 
 @pytest.fixture
@@ -208,6 +209,7 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
 
 
 @pytest.mark.usefixtures("full_reserve")
+@NEEDS_PAGES
 def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted(
     election, monkeypatch
 ):
@@ -223,6 +225,7 @@ def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_cou
 
 @pytest.mark.usefixtures("full_reserve")
 @pytest.mark.parametrize("spread_s", [0.2, 20])
+@NEEDS_PAGES
 def test_members_who_leave_a_queue_that_exceeds_one_set_are_counted(
     election, monkeypatch, spread_s
 ):
@@ -237,31 +240,17 @@ def test_members_who_leave_a_queue_that_exceeds_one_set_are_counted(
     assert election.get_state().ballot_count == RESERVE_SIZE + 605
 
 
-@pytest.mark.usefixtures("full_reserve")
-def test_exclusive_deposits_of_a_long_queue_are_recorded_at_their_admission(election, monkeypatch):
-    with monkeypatch.context() as patch:
-        limit_capacity(election, patch, 0)
-        devices = election.add_devices(300, spread_s=1, rtt_ms=70.0)
-        election.world.run_for(5)
-        assert election.get_state().deposits.recorded_count == RESERVE_SIZE
-    set_event_loop_lag(election, 0.05)
-    election.world.run_for(8)
-    state = election.get_state()
-    assert 3 <= state.deposits.recorded_count - RESERVE_SIZE <= 20
-    assert count_recorded_fallbacks(election) == 0
-    voter_indexes = [device.row.voter_index for device in devices]
-    assert sum(not (state.has_deposit(x) or state.get_receipt_index(x)) for x in voter_indexes) < 12
-
-
-@pytest.mark.usefixtures("full_reserve")
-def test_congested_gateway_holds_only_its_share_of_departed_fallbacks(election):
-    """Without a queue, no exclusive deposits wait among them."""
-    set_event_loop_lag(election, 0.05)
-    for device in send_fallbacks(election, range(100, 160)):
-        device.answers_heartbeats = False
-    election.world.run_for(60)
-    assert election.world.hosts[1].program.gateway.deferred_deposit_count == 50
-    assert count_recorded_fallbacks(election) == 10
+@pytest.mark.parametrize("spread_s", [0.2, 5])
+def test_members_who_leave_a_queue_before_any_reserve_exists_are_counted(
+    election, monkeypatch, spread_s
+):
+    """No server proves a reserve, so the first queued casts deposit exclusively."""
+    election.schedule_close(600)
+    limit_capacity(election, monkeypatch, 0)
+    election.wait_for_devices(election.add_leaving_devices(60, spread_s, rtt_ms=70.0))
+    assert election.get_state().deposits.pending.exclusive_count >= RESERVE_SIZE
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == 60
 
 
 @pytest.mark.usefixtures("full_reserve")

@@ -219,17 +219,17 @@ def test_other_servers_take_over_from_an_idle_leader_and_an_idle_assembler(elect
     assert len({sender for sender, _, _ in uploads}) == 2
 
 
-@pytest.mark.parametrize(("window_s", "is_unlocked"), [(None, True), (40_000, False)])
-def test_the_reserve_is_unlocked_only_if_a_thousand_voters_are_expected(
-    election, window_s, is_unlocked
-):
+@pytest.mark.parametrize("window_s", [None, 40_000])
+def test_reserve_stays_pending_for_the_last_members_however_many_are_expected(election, window_s):
+    """K704: a set took the idle reserve, and fewer than ten later members stayed uncounted."""
     if window_s:
         election.schedule_close(window_s)
-    add_depositors(election, 10)
-    election.world.run_for(5)
+    add_depositors(election, RESERVE_SIZE)
+    election.world.run_for(30)
     assert not list_entries(election, SetOpened)
-    election.world.run_for(15)
-    assert election.get_state().ballot_count == (10 if is_unlocked else 0)
+    add_depositors(election, 9)
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == RESERVE_SIZE + 9
 
 
 def test_status_warns_of_late_trustees_and_of_too_few_deposits(election):

@@ -19,6 +19,7 @@ from tests.simulation.harness.recovery_steps import (
     recover_from_snapshots,
     resume_voting,
 )
+from tests.simulation.harness.reserves import replace_reserve
 from tests.simulation.harness.uncounted_voters import classify_voters
 from tests.support.amendments import sign_next_amendment
 from tests.support.decisions import create_marks
@@ -77,6 +78,7 @@ def drop_counted_set(election, should_resume=True):
     add_depositors(election, 4)
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 8)
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     recover_from_snapshots(election, snapshots, should_resume)
     assert election.get_state().deposits.waiting_count == 4
@@ -119,7 +121,9 @@ def test_connected_fallback_depositor_does_not_block_a_restoration(election, is_
     is_recovered = False
     record_messages(election, StoreSetEvidence, should_drop=lambda _: not is_recovered)
     add_depositors(election, 12)
-    election.add_devices(1, rtt_ms=70.0, choice=NO)
+    (device,) = election.add_devices(1, rtt_ms=70.0, choice=NO)
+    election.wait_until(lambda: device.deposit_s, 10, "fallback")
+    replace_reserve(election)
     election.wait_until(lambda: len(list_entries(election, SetConfirmed)) == 4, 40, "set")
     recover_from_snapshots(election, snapshots, should_resume=False)
     is_recovered = True
@@ -145,6 +149,7 @@ def test_connected_depositors_are_counted_after_a_recovery_dropped_the_reserve(e
 def test_limit_set_cannot_return_once_a_member_has_another_code(election):
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 12)
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     recover_from_snapshots(election, snapshots)
     amendment = sign_next_amendment(
@@ -189,7 +194,7 @@ def test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration(
 def test_trustee_cannot_replace_later_deposits_by_an_unconfirmed_set(election, is_checked):
     snapshots = create_snapshots(election)
     devices = add_depositors(election, 12)
-    election.world.run_for(3)
+    replace_reserve(election)
     for trustee in election.trustees:
         trustee.crash()
     election.wait_until(lambda: election.get_state().deposits.open_sets, 30, "set")
@@ -229,10 +234,11 @@ def deposit_beside_an_unreleased_set(election):
     """Drop a set of 12 that only the last trustee confirmed, and add 3 fallbacks without it."""
     add_depositors(election, 12)
     election.world.run_for(3)
+    snapshots = create_snapshots(election)
+    replace_reserve(election)
     present_trustees = election.trustees[:-1]
     for trustee in present_trustees:
         trustee.crash()
-    snapshots = create_snapshots(election)
     election.wait_until(lambda: list_entries(election, SetConfirmed), 30, "confirmation")
     recover_from_snapshots(election, snapshots)
     election.schedule_close(600)
@@ -270,6 +276,7 @@ def drop_released_set(election):
     snapshots = create_snapshots(election)
     for trustee in election.trustees:
         trustee.start()
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     recover_from_snapshots(election, snapshots)
 
@@ -283,7 +290,8 @@ def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fall
     assert wait_for_counts(election, election.trustees) == (12, 0)
     reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
     assert reasons == [UncountedReason.WAITING] * fallback_count
-    outcomes = Counter(classify_voters(election).values())
+    causes = classify_voters(election)
+    outcomes = Counter(causes[device.row.voter_index] for device in election.devices)
     assert outcomes == {"counted": 12, "reserve_in_dropped_set": fallback_count}
 
 

@@ -33,6 +33,7 @@ from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.random_standing import start_trustee
 from tests.simulation.harness.recovery_steps import add_depositors, create_snapshots, resume_voting
+from tests.simulation.harness.reserves import replace_reserve
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import (
     PROMISED_MAX_BACKOFF_S,
@@ -150,7 +151,10 @@ def test_recovery_without_a_waiver_must_keep_the_entries_of_the_trustees(electio
 def drop_receipted_set(election):
     """Return the devices of a set that a waiver dropped after their receipts."""
     snapshots = create_snapshots(election)
-    wait_for_receipts(election, devices := election.add_devices(12, rtt_ms=70.0))
+    devices = election.add_devices(12, rtt_ms=70.0)
+    election.wait_until(lambda: all(item.deposit_s for item in devices), 10, "deposits")
+    replace_reserve(election)
+    wait_for_receipts(election, devices)
     stop_trustees(election.trustees)
     recover_ledger(election, snapshots)
     return devices
@@ -190,6 +194,7 @@ def test_waiver_of_a_later_recovery_excuses_no_set_that_an_earlier_one_dropped(
 ):
     snapshots = create_snapshots(election)
     add_depositors(election, 12)
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     stop_trustees(election.trustees)
     for trustee in election.trustees:
@@ -210,6 +215,7 @@ def test_later_peer_sum_may_overlap_a_dropped_set_only_below_the_threshold(
     withhold_entries(election.trustees, SetReleased)
     withhold_entries(election.trustees[confirmation_count:], SetConfirmed)
     devices = add_depositors(election, 12)
+    replace_reserve(election)
     election.wait_until(
         lambda: len(list_entries(election, SetConfirmed)) == confirmation_count, 30, "set"
     )
@@ -238,8 +244,9 @@ def test_unreleased_set_may_take_the_reserve_only_until_the_trustees_have_checke
     *present_trustees, absent_trustee = election.trustees
     add_depositors(election, 12)
     election.world.run_for(3)
-    stop_trustees(present_trustees)
     snapshots = create_snapshots(election)
+    replace_reserve(election)
+    stop_trustees(present_trustees)
     election.wait_until(lambda: list_entries(election, SetConfirmed), 30, "confirmation")
     absent_trustee.crash()
     recover_ledger(election, snapshots)
@@ -253,7 +260,7 @@ def test_unreleased_set_may_take_the_reserve_only_until_the_trustees_have_checke
     election.wait_until(lambda: list_entries(election, SetRestored), 30, "restoration")
     start_trustees(present_trustees)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
-    assert count_outcomes(election) == {"counted": 12, expected_outcome: 3}
+    assert count_outcomes(election) == {"counted": 12, "dropped": 12, expected_outcome: 3}
 
 
 @pytest.mark.parametrize(
@@ -267,6 +274,7 @@ def test_reserve_of_an_unrestorable_set_ends_when_the_trustees_refute_it(
     snapshots = create_snapshots(election)
     [device] = add_depositors(election, 1)
     start_trustees(election.trustees)
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     stop_trustees(election.trustees)
     recover_ledger(election, snapshots)
@@ -279,7 +287,7 @@ def test_reserve_of_an_unrestorable_set_ends_when_the_trustees_refute_it(
     )
     stop_trustees(election.trustees)
     add_depositors(election, later_count)
-    assert count_outcomes(election) == {expected_outcome: 25 + later_count}
+    assert count_outcomes(election) == {"dropped": 12, expected_outcome: 25 + later_count}
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.consensus.messages import Append
+from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.node.routing import Envelope
@@ -20,6 +21,7 @@ from tests.simulation.harness.recovery_steps import (
     create_snapshots,
     recover_from_snapshots,
 )
+from tests.simulation.harness.reserves import delete_reserve
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import classify_voters
 
@@ -58,8 +60,10 @@ def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypat
 
 def vote_after_a_spent_reserve(election, monkeypatch, honest_count):
     """Let `honest_count` members use an honest gateway, and VOTER_COUNT the malicious one."""
-    election.wait_for_devices(election.add_leaving_devices(10))
-    election.wait_until(lambda: election.get_state().ballot_count == 10, 30, "set")
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE))
+    delete_reserve(election)
     election.schedule_close(600)
     host = corrupt_gateway(election, monkeypatch)
     for region in [2] * honest_count + [1] * VOTER_COUNT:
@@ -68,20 +72,21 @@ def vote_after_a_spent_reserve(election, monkeypatch, honest_count):
     election.schedule_close()
     election.wait_until(lambda: election.get_state().counts, 120, "result")
     election.malicious_servers = frozenset([host.index])
-    return Counter(classify_voters(election).values())
+    outcomes = classify_voters(election).items()
+    return Counter(outcome for voter, outcome in outcomes if voter >= RESERVE_SIZE)
 
 
 def test_ten_members_on_honest_gateways_replace_a_spent_reserve(monkeypatch):
     with StandingElection(0, 5) as election:
         election.wait_until_open()
-        assert vote_after_a_spent_reserve(election, monkeypatch, 10) == {"counted": 32}
+        assert vote_after_a_spent_reserve(election, monkeypatch, 10) == {"counted": 22}
 
 
 def test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve(monkeypatch):
     """K294: none of the 21 later members was counted."""
     with StandingElection(0, 5) as election:
         election.wait_until_open()
-        assert vote_after_a_spent_reserve(election, monkeypatch, 9) == {"counted": 31}
+        assert vote_after_a_spent_reserve(election, monkeypatch, 9) == {"counted": 21}
 
 
 def collect_proofs(election, voter_index=1000):
@@ -96,14 +101,16 @@ def collect_proofs(election, voter_index=1000):
     return len(proofs)
 
 
-def test_servers_sign_only_while_ten_deposits_are_exclusive(standing_election):
+def test_servers_sign_only_while_twelve_deposits_are_exclusive(standing_election):
     election = standing_election
     statements = record_messages(election, ReserveStatement)
-    election.wait_for_devices(election.add_leaving_devices(9))
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE - 1))
     assert collect_proofs(election) == 0 and not statements
     election.wait_for_devices(election.add_leaving_devices(1))
     assert collect_proofs(election) == 5
-    election.wait_until(lambda: election.get_state().ballot_count == 10, 30, "set")
+    delete_reserve(election)
     statements.clear()
     assert collect_proofs(election) == 0 and not statements
 
@@ -157,7 +164,7 @@ def test_follower_that_gets_only_an_old_heartbeat_does_not_sign(standing_electio
     election, world = standing_election, standing_election.world
     for trustee in election.trustees:
         trustee.crash()
-    election.wait_for_devices(election.add_leaving_devices(10))
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE))
     leader = election.find_leader()
     follower, heartbeats, replays = (leader + 2) % 5, [], set()
     key, runtime = (
@@ -181,10 +188,7 @@ def test_follower_that_gets_only_an_old_heartbeat_does_not_sign(standing_electio
 
     world.message_filters.append(replay_heartbeat)
     world.run_for(5)
-    for trustee in election.trustees:
-        trustee.start()
-    state = world.hosts[leader].program.context.state
-    election.wait_until(lambda: state.ballot_count == 10, 60, "set")
+    delete_reserve(election)
     world.run_for(2 * MAX_CONTACT_GAP_S)
     statements = record_messages(election, ReserveStatement)
     runtime.send(

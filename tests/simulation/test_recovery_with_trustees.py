@@ -14,6 +14,7 @@ from tests.simulation.harness.recovery_steps import (
     resume_voting,
     start_recovery,
 )
+from tests.simulation.harness.reserves import replace_reserve
 
 TOKEN = bytes(32)
 
@@ -24,6 +25,7 @@ def election(standing_election):
     election = standing_election
     snapshots = create_snapshots(election)
     add_depositors(election, 12)
+    replace_reserve(election)
     election.wait_until(lambda: list_entries(election, SubtotalCommitted), 30, "set")
     election.world.run_for(2)
     start_recovery(election, snapshots, are_trustees_waived=False)
@@ -54,7 +56,7 @@ def test_set_survives_with_a_threshold_of_trustees_of_whom_one_has_lost_its_disk
     resume_voting(election)
     election.schedule_close()
     election.wait_until(lambda: election.get_state().counts, 150, "result")
-    assert election.get_state().counts == (12, 0)
+    assert election.get_state().counts == (24, 0)
     assert not list_entries(election, SetRestored)
 
 

@@ -12,7 +12,7 @@ RESERVE_SIZE = 12
 
 @pytest.fixture
 def election(standing_election):
-    """An election with a full reserve, whose peak size is also RESERVE_SIZE."""
+    """An election with a full reserve."""
     standing_election.schedule_close(1500)
     devices = standing_election.add_leaving_devices(RESERVE_SIZE, spread_s=1, rtt_ms=40.0)
     standing_election.wait_for_devices(devices)

@@ -1,5 +1,6 @@
 """A set's evidence can be as large as that of many clusters."""
 
+from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.evidence import repair
 from ruvera.node.evidence.messages import EvidenceRequest, EvidenceResponse
@@ -24,7 +25,7 @@ def count_set(election, voters):
     election.world.run_for(12)
     for trustee in election.trustees:
         trustee.start()
-    expected_count = voters.stop - election.get_state().deposits.reserve_size
+    expected_count = voters.stop - RESERVE_SIZE
     election.wait_until(lambda: election.get_state().ballot_count >= expected_count, 60, "set")
 
 

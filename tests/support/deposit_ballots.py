@@ -20,7 +20,7 @@ from ruvera.protocol.deposit import (
     get_encrypted_share,
     split_deposit,
 )
-from ruvera.protocol.deposit_shares import compute_release, open_share
+from ruvera.protocol.deposit_shares import compute_release, create_void_proof, open_share
 from ruvera.protocol.digests import compute_ballot_digest
 from ruvera.protocol.evidence import encode_evidence, encode_set_draft, verify_set_draft
 from ruvera.protocol.join import prepare_join, sign_header
@@ -65,6 +65,17 @@ def open_test_share(
     manifest, key = election.manifest, election.trustee_identities[trustee_index].exchange_key
     share = get_encrypted_share(manifest, deposit, trustee_index)
     return open_share(manifest, election_key, deposit.public, trustee_index, key, share)
+
+
+def create_void_entry(
+    election: TestElection, deposit: frames.Deposit, trustee: int
+) -> deposit_entries.DepositVoided:
+    """Return the entry that voids `deposit`, whose share for `trustee` is invalid."""
+    manifest, voter = election.manifest, deposit.public.join.header.voter_index
+    key = election.trustee_identities[trustee].exchange_key
+    share = get_encrypted_share(manifest, deposit, trustee)
+    proof = create_void_proof(manifest, deposit.public, trustee, key, share, Random(voter))
+    return deposit_entries.DepositVoided(voter, trustee, proof)
 
 
 def create_test_release(

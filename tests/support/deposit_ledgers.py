@@ -1,14 +1,23 @@
 """Builds the ledger entries of deposits and sets, with real signatures but without ballots."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from functools import cache
 from random import Random
+
+from msgspec import structs
 
 from ruvera.crypto.group import SCALAR_SIZE
 from ruvera.election import deposit_entries, entries
 from ruvera.election.deposit_entries import DepositSummary, sign_trustee_entry
 from ruvera.election.entries import Verdict
-from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE, MIN_SET_SIZE, compute_holder_count
+from ruvera.election.limits import (
+    MAX_DEPOSIT_BATCH_SIZE,
+    MIN_SET_SIZE,
+    RESERVE_SIZE,
+    compute_holder_count,
+)
+from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.ledger.deposits import OpenSet
 from ruvera.serialization import encode
 from tests.support.elections import OFFICER_KEY, TestElection, create_test_election
@@ -89,6 +98,12 @@ class DepositLedgerBuilder(LedgerBuilder):
         verdict = self.append_entry(self.create_set_opening(self.trustees, has_statements))
         return list(self.state.deposits.open_sets.values())[-1] if verdict.is_accepted else None
 
+    def open_whole_set(self) -> OpenSet | None:
+        """Open a set of all deposits, after the last members of the roll became the reserve."""
+        self.record_deposits(range(self.manifest.roll_size)[-RESERVE_SIZE:])
+        self.check_deposits()
+        return self.open_set()
+
     def create_confirmation(self, set_id: bytes, trustee: int) -> deposit_entries.SetConfirmed:
         return self.sign_as_trustee(deposit_entries.SetConfirmed(trustee, set_id))
 
@@ -144,12 +159,15 @@ def count_in_last_set(ledger: LedgerBuilder, voters: Sequence[int]) -> list[int]
     return [voter for voter in voters if copy.state.get_receipt_index(voter) is not None]
 
 
-def open_deposit_ledger(voter_count: int = 100, trustee_count: int = 4) -> DepositLedgerBuilder:
+def open_deposit_ledger(
+    voter_count: int = 100, trustee_count: int = 4, version: int = MANIFEST_VERSION
+) -> DepositLedgerBuilder:
     """Return the ledger of an open election with five servers, of which one may be malicious."""
-    return DepositLedgerBuilder(*_create_open_election(voter_count, trustee_count))
+    return DepositLedgerBuilder(*_create_open_election(voter_count, trustee_count, version))
 
 
 @cache
-def _create_open_election(voter_count: int, trustee_count: int):
+def _create_open_election(voter_count: int, trustee_count: int, version: int):
     election = create_test_election(5, voter_count, trustee_count=trustee_count)
+    election = replace(election, manifest=structs.replace(election.manifest, version=version))
     return election, tuple(open_ledger(election).log)

@@ -1,6 +1,7 @@
 """All servers of an election as one scripted party, which signs whatever ledger it likes."""
 
 import asyncio
+from itertools import islice
 
 from ruvera.api.mirror_messages import MirrorDemand
 from ruvera.api.trustee_messages import SubmissionReply
@@ -9,13 +10,14 @@ from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.consensus.tree import LogTree
 from ruvera.election import deposit_entries, entries
 from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
-from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.election.limits import RESERVE_SIZE, compute_attester_count, compute_holder_count
 from ruvera.protocol.deposit import compute_deposit_digest
-from tests.support.deposit_ballots import create_test_deposit
+from tests.support.deposit_ballots import create_test_deposit, create_void_entry
 from tests.support.ledgers import LedgerBuilder, open_ledger, sign_as_servers
 
 # The tests run trustee 0. The servers hold the keys of the others.
 OTHER_TRUSTEES = (1, 2, 3)
+VOIDING_TRUSTEE = 3
 
 
 class ScriptedServers:
@@ -31,6 +33,7 @@ class ScriptedServers:
         self.demanded_digests = set()
         self.rewrite_share = lambda _server, item: item
         self.on_submission = lambda _entry: None
+        self._reserve_voters = reversed(range(self.manifest.roll_size))
 
     def create_deposits(self, voters, **options):
         key = self.ledger.state.election_key
@@ -66,14 +69,24 @@ class ScriptedServers:
         assert self.ledger.append_entry(signed_entry).is_accepted
 
     def open_set(self):
-        """Have the other trustees check all pending deposits as exclusive, and open their set."""
-        state = self.ledger.state
+        """Have the other trustees check all pending deposits as exclusive, and open their set.
+
+        Before the end of the grace, further deposits become the reserve, and are then voided.
+        """
+        state, reserve = self.ledger.state, []
+        if state.grace_ended_index is None:
+            voters = islice(self._reserve_voters, RESERVE_SIZE)
+            reserve = self.create_deposits(voters, invalid_trustees=[VOIDING_TRUSTEE])
+            self.record_summaries([self.summarize_deposit(deposit) for deposit in reserve])
         numbers = tuple(item.number for item in state.deposits.pending.iterate_deposits())
         for trustee in OTHER_TRUSTEES:
             entry = deposit_entries.DepositsChecked(trustee, state.recovery_digest, numbers)
             self.append_trustee_entry(entry)
-        entry = state.create_unlocking_entry(OTHER_TRUSTEES)
-        assert self.ledger.append_joint_entry(entry).is_accepted
+        assert self.ledger.append_entry(deposit_entries.SetOpened(OTHER_TRUSTEES)).is_accepted
+        for deposit in reserve:
+            entry = create_void_entry(self.election, deposit, VOIDING_TRUSTEE)
+            assert self.ledger.append_entry(entry).is_accepted
+            del self.shares[compute_deposit_digest(self.manifest.digest, deposit.public)]
         return list(state.deposits.open_sets)[-1]
 
     def confirm_set(self, set_id, trustees=OTHER_TRUSTEES):

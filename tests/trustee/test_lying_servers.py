@@ -25,7 +25,7 @@ SETTLE_S = 15
 
 @pytest.fixture
 def servers():
-    return ScriptedServers(create_test_election(server_count=5, voter_count=40, trustee_count=4))
+    return ScriptedServers(create_test_election(server_count=5, voter_count=80, trustee_count=4))
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ from ruvera.crypto.hashing import DIGEST_SIZE
 from ruvera.election.manifest import Manifest
 
 MIN_SET_SIZE = 10
+# The exclusive deposits that stay pending until the grace ends. They fill a set after two voids.
+RESERVE_SIZE = MIN_SET_SIZE + 2
 MAX_CLUSTER_SIZE = 50
 # The dropouts that a roster or a dissolve should survive.
 SPARE_MEMBER_COUNT = 2

@@ -107,7 +107,12 @@ class PendingDeposits:
     @property
     def unreserved_fallback_count(self) -> int:
         """The fallback deposits of voters whom no cluster reserves."""
-        return self._unreserved_count - self._claimed_counts[False] + self._refuted_counts[False]
+        return self._unreserved_count - self.unreserved_exclusive_count
+
+    @property
+    def unreserved_exclusive_count(self) -> int:
+        """The exclusive deposits that no open cluster's subtotal can delete."""
+        return self._claimed_counts[False] - self._refuted_counts[False]
 
     def get_deposit(self, number: int) -> RecordedDeposit | None:
         """Return the deposit with `number`, if it is pending."""

@@ -71,7 +71,7 @@ class NodeContext:
         return not self.state.is_voting_paused and not self.state.is_officer_waived
 
     def count_usable_reserve(self) -> int:
-        """Return how many pending deposits are exclusive, without those that may be lost.
+        """Return the exclusive deposits of unreserved voters, without those that may be lost.
 
         A mirror can restore the entries of deposits whose shares no disk has. The ledger counts
         them until the trustees report them as unusable, which may be after the close.
@@ -80,7 +80,7 @@ class NodeContext:
         missing_count = sum(
             pending.get_deposit(x) is not None for x in self.missing_reserve_numbers
         )
-        return max(0, pending.exclusive_count - missing_count)
+        return max(0, pending.unreserved_exclusive_count - missing_count)
 
     def verify_header(self, header: JoinHeader, voter_key: bytes) -> bytes:
         """Verify that `voter_key` signed `header`, and return the join ID.

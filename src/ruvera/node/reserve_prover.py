@@ -11,7 +11,7 @@ from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.signing import SigningKey
 from ruvera.election.checkpoint import ServerSignature, pack_signatures, verify_server_signature
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE
+from ruvera.election.limits import MAX_CLUSTER_SIZE, RESERVE_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.liveness import LivenessMonitor
@@ -123,7 +123,7 @@ class ReserveProver:
         state = self._machine.committed
         if not self._replica.is_ready or self._replica.contact_age_s >= MAX_CONTACT_GAP_S:
             return False
-        return self._count_usable_reserve() >= MIN_SET_SIZE or not any(
+        return self._count_usable_reserve() >= RESERVE_SIZE or not any(
             voter >= state.amendments.index_count
             or (state.is_free(voter) and not state.has_deposit(voter))
             for voter in list_voter_indexes(request.join_keys)

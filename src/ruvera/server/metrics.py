@@ -9,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from ruvera.api.responses import StatusResponse
+from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.node import TallyNode
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.memory_usage import read_peak_rss_bytes
@@ -81,7 +82,7 @@ class ServerCollector(Collector):
         deferred_count = node.gateway.deferred_deposit_count
         yield "waiting_deposits", "Pending, or in an open set.", deposits.waiting_count
         yield "exclusive_deposits", "Pending and exclusive.", deposits.pending.exclusive_count
-        yield "deposit_reserve", "Exclusive deposits that a set must leave.", deposits.reserve_size
+        yield "deposit_reserve", "Exclusive deposits that a set must leave.", RESERVE_SIZE
         yield "open_sets", "Sets without a subtotal.", len(deposits.open_sets)
         yield "set_ballots", "Stored ballots that a set counted.", deposits.counted_count
         yield "late_trustees", "Trustees that leave their work undone.", late_count

@@ -62,6 +62,7 @@ class SimulatedDevice:
     row: TraceRow
     vote_again_after_s: float | None = None
     clock_offset_s: float = 0.0
+    is_exclusive: bool = False  # It deposits exclusively, even beside a full reserve.
     # Fixed when the device starts, so that `schedule_close` does not step a running cast's clock.
     wall_time_origin_s: float | None = None
     store: MemoryStateStore = field(default_factory=MemoryStateStore)
@@ -249,19 +250,24 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
             for keys in identities
         ]
 
-    def fill_reserve(self, timeout_s: float = 30) -> None:
-        """Let the last RESERVE_SIZE voters of the roll deposit, and close their connections."""
-        socket_count = len(self.sockets)
-        for voter in range(ROLL_SIZE - RESERVE_SIZE, ROLL_SIZE):
+    def fill_reserve(
+        self,
+        timeout_s: float = 30,
+        is_exclusive: bool = False,
+        choice: TraceChoice | None = None,
+    ) -> None:
+        """Let the last RESERVE_SIZE unused voters of the roll deposit, and disconnect them."""
+        socket_count, end_index = len(self.sockets), ROLL_SIZE - len(self.reserve_devices)
+        for voter in range(end_index - RESERVE_SIZE, end_index):
             region = voter % len(self.manifest.region_names)
             row = TraceRow(
                 arrival_s=self.world.now_s,
                 voter_index=voter,
                 region=region,
-                choice=self._generate_choice(),
+                choice=self._generate_choice() if choice is None else choice,
                 rtt_ms=10,
             )
-            self.reserve_devices.append(SimulatedDevice(row))
+            self.reserve_devices.append(SimulatedDevice(row, is_exclusive=is_exclusive))
             self._start_cast(self.reserve_devices[-1])
         self.wait_until(
             lambda: all(item.deposit_s for item in self.reserve_devices), timeout_s, "reserve"
@@ -300,6 +306,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         reading_s: float | None = None,
         vote_again_after_s: float | None = None,
         clock_offset_s: float = 0.0,
+        is_exclusive: bool = False,
         **columns: Any,
     ) -> list[SimulatedDevice]:
         """Let `count` devices start within `spread_s`. `columns` override their `TraceRow`.
@@ -318,7 +325,7 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 "rtt_ms": min(600.0, 70 * self.rng.lognormvariate(0, 0.8)),
             }
             row = TraceRow(**(defaults | columns), reading_s=reading_s)
-            devices.append(SimulatedDevice(row, vote_again_after_s, clock_offset_s))
+            devices.append(SimulatedDevice(row, vote_again_after_s, clock_offset_s, is_exclusive))
             self._start_cast(devices[-1])
         self.devices += devices
         return devices
@@ -510,6 +517,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
                 rng=rng,
                 wall_clock=lambda: device.wall_time_origin_s + world.now_s,
             )
+            if device.is_exclusive:
+                client.device.stop_dealing()
             try:
                 if row.reading_s and device.return_s is None:
                     await client.open()

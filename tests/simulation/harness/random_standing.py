@@ -111,7 +111,6 @@ def run_election(election: StandingElection) -> None:
     for trustee in rng.sample(election.trustees, rng.choice([0, 0, max_faulty_count])):
         corrupt_trustee(election, trustee)
     durations_s = [rng.uniform(3, 40) for _ in range(rng.randint(1, 4))]
-    # Within 30 minutes of the close, the reserve is never spent.
     close_period = rng.choice([0, 0, len(durations_s) - 1])
     for period, duration_s in enumerate(durations_s):
         if period == close_period:

@@ -105,7 +105,7 @@ def run_election(election: TrusteeAttackElection) -> None:
 
     _vote_under_faults(election, injector, create_trustee_faults(), rng.choice([0, 6, 15]))
     backup_s = world.now_s
-    # A set opens early if the close is so far that the reserve is spare, or in the last minute.
+    # In the last minute, a set opens early.
     if close_delay_s := rng.choice([55, 30] if is_set_dropped else [None, None, 55, 55, 30]):
         election.schedule_close(close_delay_s)
     _vote_under_faults(election, injector, create_trustee_faults(), rng.randint(24, 40))

@@ -77,11 +77,7 @@ def _explain_short_reserve(election: SimulatedElection, voters: set[int]) -> str
 def _list_reserve_losses(election: SimulatedElection) -> list[tuple[float, str]]:
     """Return the time and the name of each event that has ended a reserve."""
     entries = [item[:2] for item in election.ledger.entries if item[2].is_accepted]
-    losses = [
-        (time_s, "reserve_spent")
-        for time_s, entry in entries
-        if isinstance(entry, SetOpened) and entry.statements
-    ]
+    losses = []
     # Each set leaves a whole reserve, so only later voids can end it.
     set_s = max((time_s for time_s, entry in entries if isinstance(entry, SetOpened)), default=0)
     void_times_s = [x for x, entry in entries if isinstance(entry, DepositVoided) and x >= set_s]

@@ -1,8 +1,4 @@
-"""The age and the recent size of the ledger's reserve, which decide when it is replaced.
-
-The reserve's size follows the number of reserved voters in steps of ten, and so oscillates in heavy
-traffic. If each decrease opened a set, each increase would need ten new exclusive deposits. The
-surplus is therefore kept for PEAK_WINDOW_S. See journal/decisions/reserve-hysteresis.md.
+"""The age of the ledger's reserve, which decides when it is replaced.
 
 Each replacement makes as many later members wait as it releases. It therefore comes early only
 where those are a small share, or would deposit anyway. See journal/decisions/reserve-turnover.md.
@@ -11,7 +7,7 @@ where those are a small share, or would deposit anyway. See journal/decisions/re
 from collections import deque
 from typing import NamedTuple
 
-from ruvera.election.limits import MIN_SET_SIZE, compute_max_deposits_per_kind
+from ruvera.election.limits import MIN_SET_SIZE, RESERVE_SIZE
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.clock import ElectionClock
@@ -28,7 +24,6 @@ MIN_SPARSE_AGE_SHARE = 0.4
 # After BUSY_VOTERS_PER_DEPOSIT in this period, one more suffices to replace the last reserve.
 BUSY_CLOSING_PERIOD_S = 10.0
 BUSY_VOTERS_PER_DEPOSIT = 20
-PEAK_WINDOW_S = 30.0
 
 
 class _Sample(NamedTuple):
@@ -46,14 +41,11 @@ class ReserveHistory:
     def __init__(self, context: NodeContext, clock: ElectionClock) -> None:
         self._context = context
         self._clock = clock
-        self._max_per_kind = compute_max_deposits_per_kind(context.manifest)
         # One for each tick at which the ledger had more deposits.
         self._samples: deque[_Sample] = deque()
         self._recent_voter_counts: deque[int] = deque(
             maxlen=round(BUSY_CLOSING_PERIOD_S / timing.TICK_INTERVAL_S)
         )
-        # The last monotonic time of each reserve size within PEAK_WINDOW_S.
-        self._times_by_size_s: dict[int, float] = {}
 
     def start(self) -> None:
         """Start the timer."""
@@ -69,7 +61,7 @@ class ReserveHistory:
         later_count = self._count_voters() - sample.voter_count
         return (
             age_s >= TURNOVER_AGE_S
-            or later_count >= VOTERS_PER_TURNOVER_DEPOSIT * self._get_peak_size()
+            or later_count >= VOTERS_PER_TURNOVER_DEPOSIT * RESERVE_SIZE
             or self._is_closing()
             or (
                 # Nobody finds a cluster, so ten more deposits take as long as any ten casts.
@@ -80,29 +72,13 @@ class ReserveHistory:
             )
         )
 
-    def should_defer_set(self) -> bool:
-        """Return whether a set would take deposits that the reserve is likely to need again.
-
-        No set is deferred while no cluster is open, once one is due, or if fallbacks fill it.
-        """
-        state = self._context.state
-        return (
-            bool(state.open_clusters)
-            and state.deposits.reserve_size < self._get_peak_size()
-            and state.deposits.pending.unreserved_fallback_count < self._max_per_kind
-            and not self.is_set_due()
-        )
-
-    def _get_peak_size(self) -> int:
-        return max(self._times_by_size_s, default=0)
-
     def _count_voters(self) -> int:
         state = self._context.state
         return state.ballot_count + state.deposits.waiting_count
 
     def _is_closing(self) -> bool:
         counts = self._recent_voter_counts
-        is_busy = counts[-1] - counts[0] >= BUSY_VOTERS_PER_DEPOSIT * self._get_peak_size()
+        is_busy = counts[-1] - counts[0] >= BUSY_VOTERS_PER_DEPOSIT * RESERVE_SIZE
         period_s = BUSY_CLOSING_PERIOD_S if is_busy else timing.CLOSING_PERIOD_S
         return self._clock.get_time_until_close_s() <= period_s
 
@@ -115,9 +91,3 @@ class ReserveHistory:
             samples.append(_Sample(now_s, *totals))
         while len(samples) > 1 and now_s - samples[1].time_s >= TURNOVER_AGE_S:
             samples.popleft()
-        self._times_by_size_s[deposits.reserve_size] = now_s
-        self._times_by_size_s = {
-            size: time_s
-            for size, time_s in self._times_by_size_s.items()
-            if now_s - time_s < PEAK_WINDOW_S
-        }

@@ -28,8 +28,8 @@ class DepositServices:
         self.holder = DepositHolder(context, table, lifecycle.clock)
         self.copier = DepositCopier(context, table)
         self.recorder = DepositRecorder(context, placement, self.copier)
-        self.reserve_history = history = ReserveHistory(context, lifecycle.clock)
-        self.set_opener = SetOpener(context, lifecycle.clock, lifecycle.exchange, history)
+        self.reserve_history = ReserveHistory(context, lifecycle.clock)
+        self.set_opener = SetOpener(context)
         self.set_assembler = SetAssembler(context, placement, table, self.copier, verifier)
         self.set_holder = SetHolder(context, verifier)
         self.abandonment = Abandonment(context, lifecycle.exchange)
@@ -42,6 +42,7 @@ class DepositServices:
         self.copier.start()
         self.monitor.start()
         self.reserve_history.start()
+        self.set_opener.start()
 
     def _handle_attestation(self, sender: int, message: UploadAttested) -> None:
         self.recorder.handle_attestation(sender, message)

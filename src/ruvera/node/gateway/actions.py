@@ -62,11 +62,6 @@ class DeferDeposit:
 
 
 @dataclass(slots=True)
-class ReleaseDeposit:
-    """Verify and record the voter's deposit now, if the backlog has it."""
-
-
-@dataclass(slots=True)
 class RecordDeposit:
     """Verify and record `deposit` now."""
 
@@ -105,7 +100,6 @@ Action = (
     | RequestDeposit
     | ProveReserve
     | DeferDeposit
-    | ReleaseDeposit
     | RecordDeposit
     | SendExclusion
     | Redirect

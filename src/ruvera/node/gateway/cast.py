@@ -109,10 +109,10 @@ class Cast(Arrival):
         self._set_state(CastState.QUEUED)
         return self._take_actions()
 
-    def enqueue(self, is_queue_long: bool = False) -> list[Action]:
+    def enqueue(self) -> list[Action]:
         """Wait for capacity. The device may deposit meanwhile."""
         self._set_state(CastState.QUEUED)
-        self.deposit.activate(is_queued=True, is_queue_long=is_queue_long)
+        self.deposit.activate(is_queued=True)
         return self.advance()
 
     def wait_for_set(self) -> list[Action]:

@@ -117,8 +117,6 @@ class CastDriver:
                 self._reserve_batcher.add_cast(cast)
             case actions.DeferDeposit():
                 self.backlog.add_deposit(cast, action.deposit)
-            case actions.ReleaseDeposit():
-                self.backlog.release_deposit(cast.voter_index)
             case actions.RecordDeposit():
                 self.backlog.discard_deposit(cast.voter_index)
                 self._record_deposit(cast.voter_index, action.deposit)

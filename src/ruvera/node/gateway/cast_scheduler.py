@@ -113,8 +113,7 @@ class CastScheduler:
         else:
             admission.verify_period(self._clock)
             drain_s = self._queue.estimate_drain_s(cast.arrived_s)
-            is_queue_long = self._driver.backlog.is_queue_long(len(self._queue))
-            self._queue_cast(cast, cast.enqueue(is_queue_long), drain_s)
+            self._queue_cast(cast, cast.enqueue(), drain_s)
 
     def enforce_pending_limit(self) -> None:
         """Evict the oldest pending session if there are over MAX_PENDING_COUNT."""

@@ -4,7 +4,7 @@ It keeps the ledger's reserve full, and asks for ten more, which make a set poss
 deposit has waited too long. Only the root does so, since every lobby would fill the same gap.
 """
 
-from ruvera.election.limits import MIN_SET_SIZE
+from ruvera.election.limits import MIN_SET_SIZE, RESERVE_SIZE
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.reserve_history import ReserveHistory
@@ -32,7 +32,7 @@ class ExclusiveRequests:
 
     def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
         """Request a deposit for the new, verified `ticket`, and return whether it did."""
-        runtime, deposits = self._context.runtime, self._context.state.deposits
+        runtime = self._context.runtime
         is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
@@ -40,7 +40,7 @@ class ExclusiveRequests:
         extra_count = (
             SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._history.is_set_due()
         )
-        missing_count = deposits.reserve_size - self._context.count_usable_reserve()
+        missing_count = RESERVE_SIZE - self._context.count_usable_reserve()
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
         response_time_s = min(ticket.response_time_ms / 1000, timing.DEVICE_TIMEOUT_S)

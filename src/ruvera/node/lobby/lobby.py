@@ -13,7 +13,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from ruvera.election.entries import ClusterOpened, Entry, Verdict
-from ruvera.election.limits import MIN_SET_SIZE, SPARE_MEMBER_COUNT, compute_confirmation_quorum
+from ruvera.election.limits import (
+    MIN_SET_SIZE,
+    RESERVE_SIZE,
+    SPARE_MEMBER_COUNT,
+    compute_confirmation_quorum,
+)
 from ruvera.errors import VerificationError
 from ruvera.node import timing
 from ruvera.node.context import NodeContext
@@ -240,7 +245,7 @@ class Lobby:
         """In heavy traffic, slow devices share rosters. Others fill one up after a timeout."""
         size, is_heavy = self._placement.get_roster_size(), self._placement.traffic.is_heavy()
         state = self._context.state
-        lacks_reserve = state.deposits.pending.exclusive_count < MIN_SET_SIZE
+        lacks_reserve = state.deposits.pending.unreserved_exclusive_count < RESERVE_SIZE
         queues: tuple[list[_WaitingTicket], list[_WaitingTicket]] = [], []
         for item in self._waiting.values():
             ticket, waited_s = item.ticket, now_s - item.joined_s
