@@ -146,12 +146,36 @@ def record_exposed_deposit(recorder: Recorder) -> None:
     recorder.add_invalid("skipped deposit", prove_deposit(recorder, UNPROVEN))
 
 
+def record_order_of_casts(recorder: Recorder) -> None:
+    recorder.start_cluster()
+    ledger = recorder.ledger
+    other = create_test_deposit(ledger.election, ledger.state.election_key, 0)
+    recent = frames.Deposited(record_test_deposits(ledger, other))
+    old, heartbeat = replace(recent, age_ms=60_000), frames.Waiting(1000, False)
+    recorder.add_valid("deposit after the cast", recent, recent, choice=1)
+    recorder.add_valid("deposit before the cast", recent, old, choice=1)
+    recorder.add_valid("deposit that the cast already names", old, old, choice=1)
+    recorder.add_valid("old deposit after a restart", recent, old)
+    recorder.add_valid("old deposit after a request", UNPROVEN, recent, old, choice=1)
+    recorder.add_valid("old deposit after its proof's heartbeat", recent, heartbeat, old, choice=1)
+    listed = frames.ListedDeposit(compute_deposit_digest(ledger.manifest.digest, other.public), 0)
+    request = replace(UNPROVEN, listed_deposit=listed)
+    recorder.add_valid("request that lists another deposit", request, choice=1)
+    request = replace(request, listed_deposit=replace(listed, age_ms=60_000))
+    recorder.add_valid("request that lists an older deposit", request, choice=1)
+    deposit = recorder.voters[0].deliver_frame(EXCLUSIVE)
+    listed = frames.ListedDeposit(compute_deposit_digest(ledger.manifest.digest, deposit.public), 0)
+    request = replace(UNPROVEN, listed_deposit=listed)
+    recorder.add_valid("request that lists the earlier cast's deposit", request, choice=1)
+
+
 def generate_deposit_vectors() -> dict:
     recorder = Recorder(create_ledger)
     record_exclusive_deposit(recorder)
     record_upgrade(recorder)
     record_seated_deposits(recorder)
     record_recovery(recorder)
+    record_order_of_casts(recorder)
     record_exposed_deposit(recorder)
     election, key = recorder.ledger.election, recorder.ledger.state.election_key
     manifest, deposit = election.manifest, create_test_deposit(election, key, 0, 2)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import RECENT_RECEIPT_S
-from ruvera.protocol.deposit import verify_deposit
+from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit
 from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
@@ -18,6 +18,7 @@ from tests.support.clusters import (
     assert_frame_refused,
     create_fallback_request,
     create_open_ledger,
+    create_receipt,
     create_unchecked_roster,
     create_welcome,
     sign_reserve,
@@ -375,3 +376,103 @@ def test_new_device_learns_of_the_deposit_after_the_grace(ledger, voter):
     assert deliver_from(device, "first", welcome).result is None
     assert device.status.refusal is None
     assert not device.deposit_proof.is_sole_ballot
+
+
+def get_named_digests(device):
+    return frames.decode_device_frame(device.build_hello(0)).deposit_digests
+
+
+def record_foreign_deposit(ledger, age_ms):
+    """Return the digest of a deposit of voter 0 from another device, and the frame of its proof."""
+    deposit = create_test_deposit(ledger.election, ledger.state.election_key, 0)
+    digest = compute_deposit_digest(ledger.manifest.digest, deposit.public)
+    return digest, frames.Deposited(record_test_deposits(ledger, deposit), age_ms)
+
+
+@pytest.mark.parametrize(
+    ("wall_time_s", "timer_s", "is_named"),
+    [(9, 9, True), (11, 11, False), (11, 1, False), (-3600, 11, False)],
+    ids=["later cast", "earlier cast", "sleep", "clock set back"],
+)
+def test_cast_names_only_a_deposit_that_is_older(ledger, voter, wall_time_s, timer_s, is_named):
+    digest, proof = record_foreign_deposit(ledger, age_ms=10_000)
+    device = voter.load_device()
+    device.timer_clock = lambda: 0.0
+    device.cast(1)
+    voter.wall_time_s += wall_time_s
+    device.timer_clock = lambda: timer_s
+    voter.apply_step(device.handle_frame(encode(proof)))
+    assert get_named_digests(voter.load_device()) == ((digest,) if is_named else ())
+
+
+def test_resumed_cast_names_no_further_deposit(ledger, voter):
+    _, proof = record_foreign_deposit(ledger, age_ms=60_000)
+    device = voter.load_device()
+    device.cast(None)
+    device.handle_frame(encode(proof))
+    assert get_named_digests(device) == ()
+
+
+def test_cast_names_no_deposit_that_a_gateway_lacked_after_its_start(ledger, voter):
+    """A sleep during which the clock is set back leaves no trace in either clock."""
+    _, proof = record_foreign_deposit(ledger, age_ms=60_000)
+    device = voter.load_device()
+    device.cast(1)
+    device.build_hello(0)
+    for frame in LOBBY_HEARTBEAT, proof:
+        device.handle_frame(encode(frame))
+    assert get_named_digests(device) == ()
+
+
+def create_listing_request(ledger, deposit):
+    digest = compute_deposit_digest(ledger.manifest.digest, deposit.public)
+    return replace(EXCLUSIVE, listed_deposit=frames.ListedDeposit(digest, 0))
+
+
+@pytest.mark.parametrize("has_timed_out", [False, True])
+@pytest.mark.parametrize("choice", [0, 1])
+def test_proven_deposit_is_sent_again_only_while_the_ledger_lists_it(
+    ledger, voter, choice, has_timed_out
+):
+    """K709: the next cast erased it."""
+    device, _ = deposit_and_prove(voter)
+    deposit = decode_device_state(voter.state).deposit
+    if has_timed_out:
+        voter.apply_step(device.end_cast())
+    voter.cast_ballot(choice)
+    assert voter.deliver_frame(create_listing_request(ledger, deposit)) == deposit
+    assert voter.deliver_frame(EXCLUSIVE).public.join == voter.join != deposit.public.join
+    voter.cast_ballot(1 - choice)
+    assert voter.deliver_frame(create_listing_request(ledger, deposit)) == deposit
+
+
+def test_proven_deposit_replaces_an_unrecorded_earlier_one(ledger, voter):
+    voter.deliver_frame(EXCLUSIVE)
+    voter.cast_ballot(1)
+    deposit_and_prove(voter)
+    deposit = decode_device_state(voter.state).deposit
+    voter.cast_ballot(0)
+    assert voter.deliver_frame(create_listing_request(ledger, deposit)) == deposit
+
+
+@pytest.mark.parametrize("is_casting", [False, True])
+@pytest.mark.parametrize("ending", ["receipt", "close"])
+def test_deposits_are_erased_once_no_set_can_count_them(ledger, voter, ending, is_casting):
+    voter.deliver_frame(create_fallback_request(voter))
+    voter.cast_ballot(1)
+    voter.deliver_frame(create_fallback_request(voter))
+    device = voter.load_device()
+    if not is_casting:
+        voter.apply_step(device.end_cast())
+    assert decode_device_state(voter.state).earlier_deposit is not None
+    if ending == "receipt":
+        ledger.count_ballots(range(10))
+        frame = frames.Counted(create_receipt(ledger, 0))
+    else:
+        ledger.end_grace()
+        ledger.close_election()
+        frame = frames.Refused(frames.RefusalReason.CLOSED, ledger.prove_entry(len(ledger.log) - 1))
+    for name in "first", "second":
+        voter.apply_step(deliver_from(device, name, frame))
+    state = decode_device_state(voter.state)
+    assert (state.deposit, state.earlier_deposit) == (None, None)

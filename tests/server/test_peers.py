@@ -202,7 +202,7 @@ async def test_unknown_protocol_version_is_refused(mesh, caplog):
     reader, writer = await mesh.open_stream("1")
     writer.write(mesh.encode_stream(version=1))
     await wait_for_disconnect(reader, writer)
-    assert "peer protocol version is 1, expected 6" in caplog.text
+    assert "peer protocol version is 1, expected 7" in caplog.text
     assert mesh.received[0] == []
 
 

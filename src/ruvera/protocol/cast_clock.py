@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from math import inf
 
 from ruvera.protocol.device_state import DeviceState
 from ruvera.protocol.frames import Welcome
@@ -27,6 +28,8 @@ class CastClock:
         self.timer_clock: Callable[[], float] | None = None
         self._state = state
         self._cast_started_s: float | None = None
+        # When this process got the choice, by `wall_clock`. Unlike `cast_at_s`, it never moves.
+        self._chosen_at_s = -inf
 
     def start_cast(self, is_resumed: bool) -> None:
         """Start the deadline. A resumed cast keeps its own, unless that has nearly expired."""
@@ -34,6 +37,7 @@ class CastClock:
         is_expired = state.cast_at_s is None or self.get_cast_duration_s() >= MIN_EXPIRED_CAST_S
         if not is_resumed or is_expired:
             state.cast_at_s, self._cast_started_s = self.wall_clock(), None
+        self._chosen_at_s = -inf if is_resumed else self.wall_clock()
         if self.timer_clock is not None:
             self._cast_started_s = self.timer_clock() - self.get_cast_duration_s()
 
@@ -48,6 +52,17 @@ class CastClock:
         if self.timer_clock is not None and self._cast_started_s is not None:
             duration_s = self.timer_clock() - self._cast_started_s
         return min(max(duration_s, 0.0), CAST_TIMEOUT_S)
+
+    def get_max_choice_age_s(self) -> float:
+        """Return an upper bound on the time since the member confirmed the choice.
+
+        The timer stops during a sleep, and the wall clock can step. After a restart, no timer shows
+        such a step, so the bound is infinite.
+        """
+        duration_s = self.get_cast_duration_s()
+        if duration_s >= CAST_TIMEOUT_S:
+            return inf
+        return max(self.wall_clock() - self._chosen_at_s, duration_s)
 
     def correct_cast_time(self) -> bool:
         """Move `cast_at_s` if the wall clock has stepped during the cast. Return whether it has."""

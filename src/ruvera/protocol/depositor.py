@@ -4,6 +4,9 @@ A cast has at most one deposit. It is persisted before it is sent. Only its kind
 fallback to exclusive, since a recovery may drop the reserve. The proof is not persisted, since a
 recovery may drop its entry while the device is away. It is withdrawn when a gateway lacks the
 deposit, since the ledger can also delete one.
+
+A peer cluster counts the cast instead of a recorded deposit only if the cast names that deposit as
+its own or as an older one. See journal/decisions/order-of-casts.md.
 """
 
 from dataclasses import dataclass
@@ -80,6 +83,8 @@ class Depositor:
         self._claims = claims
         self._rng = rng
         self._deposited_at_s = -inf
+        # Whether a gateway's ledger has lacked a deposit of the voter after the cast began.
+        self._is_cast_first = False
 
     @property
     def may_deal(self) -> bool:
@@ -93,6 +98,33 @@ class Depositor:
         if self._state.is_exclusive:
             return DepositKind.EXCLUSIVE
         return None if self._state.deposit is None else DepositKind.FALLBACK
+
+    def start_cast(self) -> None:
+        """Forget what gateways have said during an earlier cast."""
+        self.proof, self._is_cast_first = None, False
+
+    def list_deposit_digests(self) -> tuple[bytes, ...]:
+        """Return the `deposit_digests` of a Hello."""
+        state = self._state
+        preceding = state.preceding_deposit_digest or self._compute_digest(state.earlier_deposit)
+        return tuple(filter(None, (self._compute_digest(state.deposit), preceding)))
+
+    def record_preceding_deposit(self, listed: frames.ListedDeposit) -> bool:
+        """Record `listed` if it is older than the cast. Return whether a new Hello must name it.
+
+        The age has grown since the gateway stated it, so no delay makes an older cast seem newer.
+        """
+        if not self.may_deal or listed.digest in self.list_deposit_digests():
+            return False
+        if self._is_cast_first or listed.age_ms <= 1000 * self._clock.get_max_choice_age_s():
+            return False
+        self._state.preceding_deposit_digest = listed.digest
+        return True
+
+    def find_deposit(self, digest: bytes) -> frames.Deposit | None:
+        """Return the stored deposit with `digest`, if any."""
+        deposits = (self._state.deposit, self._state.earlier_deposit)
+        return next((item for item in deposits if self._compute_digest(item) == digest), None)
 
     def is_exclusive_due(self, attempt: Attempt, request: frames.DepositRequest) -> bool:
         """Return whether a first deposit of `attempt` is exclusive, or raise VerificationError."""
@@ -133,11 +165,17 @@ class Depositor:
         state.is_exclusive = True
         self._deposited_at_s = self._clock.wall_clock()
 
-    def handle_entry(self, entry: ProvenEntry, gateway_name: str) -> Step:
-        """Process the `entry` of a Deposited frame."""
+    def handle_proof(self, frame: frames.Deposited, gateway_name: str) -> Step:
+        """Process the gateway's proof of the voter's deposit."""
         self.is_proof_due = False
-        if not self.confirm_entry(entry, gateway_name):
+        proven = verify_deposit_proof(self._manifest, frame.entry, self._state.voter_index)
+        is_confirmed = self._confirm_deposit(proven, gateway_name)
+        if self.record_preceding_deposit(frames.ListedDeposit(proven.digest, frame.age_ms)):
+            return Step(encode(self._state), retry_after_s=0.0)
+        if not is_confirmed:
             return Step(retry_after_s=0.0, needs_agreement=True)
+        if self._is_own_deposit(proven.digest):
+            self._state.earlier_deposit = None  # The ledger has one deposit of a voter.
         self._erase_unneeded_secrets()
         return Step(encode(self._state))
 
@@ -148,6 +186,9 @@ class Depositor:
         recent deposit is new.
         """
         proven = verify_deposit_proof(self._manifest, entry, self._state.voter_index)
+        return self._confirm_deposit(proven, server_name)
+
+    def _confirm_deposit(self, proven: ProvenDeposit, server_name: str) -> bool:
         if self.proof is not None and self.proof.digest == proven.digest:
             return True
         is_own = self._is_own_deposit(proven.digest)
@@ -160,6 +201,10 @@ class Depositor:
 
     def withdraw_denied_proof(self, frame: frames.ServerFrame) -> None:
         """Forget `proof` if `frame` shows that its gateway lacks the deposit."""
+        if isinstance(frame, frames.DepositRequest):
+            self._is_cast_first |= frame.listed_deposit is None
+        elif isinstance(frame, frames.Waiting):
+            self._is_cast_first |= self._is_denial(frame)
         if self.proof is not None and self._is_denial(frame):
             # One server suffices, since the member only stays until f + 1 prove it again.
             self._claims.discard_claim(self.proof.digest)
@@ -167,10 +212,12 @@ class Depositor:
 
     def _is_own_deposit(self, digest: bytes) -> bool:
         """Return whether `digest` is that of this cast's deposit."""
-        deposit = self._state.deposit
-        return deposit is not None and digest == compute_deposit_digest(
-            self._manifest.digest, deposit.public
-        )
+        return digest == self._compute_digest(self._state.deposit)
+
+    def _compute_digest(self, deposit: frames.Deposit | None) -> bytes | None:
+        if deposit is None:
+            return None
+        return compute_deposit_digest(self._manifest.digest, deposit.public)
 
     def _is_denial(self, frame: frames.ServerFrame) -> bool:
         """Return whether a gateway that has the voter's deposit would not have sent `frame`."""

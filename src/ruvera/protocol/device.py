@@ -207,7 +207,7 @@ class Device:
         state = self._state
         slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
         self._claims.clear()  # An earlier refusal may no longer hold.
-        self._depositor.proof = None
+        self._depositor.start_cast()
         if state.receipt is not None and self._clock.is_recent(self._tracker.receipt_at_s):
             if choice is not None:
                 state.erase_cast()
@@ -255,6 +255,7 @@ class Device:
             seated_ms=0 if attempt.seat is None else round(1000 * seated_s),
             gateway_signature=self._get_signing_key().sign(gateway_digest),
             deposit_kind=self._depositor.kind,
+            deposit_digests=self._depositor.list_deposit_digests(),
         )
         return encode(hello)
 
@@ -295,7 +296,7 @@ class Device:
         if isinstance(frame, frames.DepositRequest):
             step = self._send_deposit(frame)
         elif isinstance(frame, frames.Deposited):
-            step = self._depositor.handle_entry(frame.entry, self.gateway_name)
+            step = self._depositor.handle_proof(frame, self.gateway_name)
         elif not self._depositor.may_deal:
             step = Step()  # An honest lobby may have seated the join before its deposit.
         elif isinstance(frame, frames.Roster):
@@ -405,6 +406,11 @@ class Device:
 
     def _send_deposit(self, request: frames.DepositRequest) -> Step:
         state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
+        if (listed := request.listed_deposit) is not None:
+            if self._depositor.record_preceding_deposit(listed):
+                return Step(encode(state), retry_after_s=0.0)
+            if (deposit := self._depositor.find_deposit(listed.digest)) is not None:
+                return Step(frames=(encode(deposit),))
         if state.deposit is None:
             is_exclusive = self._depositor.is_exclusive_due(attempt, request)
             # The deal has erased the remainder of its join, which may also have an earlier choice.

@@ -62,6 +62,8 @@ class DeviceState(Struct):
     `receipt_code_digest` names the code that obtained the latest receipt.
     `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
     that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
+    `earlier_deposit` is that of an ended cast. It may be the last copy of a deposit in the ledger.
+    `preceding_deposit_digest` names a deposit that is known to be older than the current cast.
     """
 
     version: int
@@ -83,6 +85,8 @@ class DeviceState(Struct):
     deposit: Deposit | None = None
     deposit_count: int = 0
     is_exclusive: bool = False
+    earlier_deposit: Deposit | None = None
+    preceding_deposit_digest: bytes | None = None
 
     def archive_receipt(self) -> None:
         """Move `receipt` to `earlier_receipt`, and count its sum once as an exposure."""
@@ -92,11 +96,18 @@ class DeviceState(Struct):
             self.receipt, self.earlier_receipt = None, receipt
 
     def erase_cast(self) -> None:
-        """Erase the choice, its deposit and an undealt attempt. A dealt one must be resolved."""
+        """Erase the choice and an undealt attempt. A dealt one must be resolved.
+
+        The ledger never replaces a deposit, so the oldest one that it may have is kept.
+        """
         self.cast_at_s, self.encrypted_choice, self.cast_digests = None, b"", ()
-        self.deposit = None
+        self.deposit, self.earlier_deposit = None, self.earlier_deposit or self.deposit
         if self.attempt is not None and self.attempt.seat is None:
             self.attempt = None
+
+    def erase_deposits(self) -> None:
+        """Erase the stored deposits, once no set can count them."""
+        self.deposit = self.earlier_deposit = None
 
 
 class StateCipher:

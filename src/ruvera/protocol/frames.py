@@ -13,7 +13,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.serialization import Bytes32, Decoder, Index, Record, Signature
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 
 # The largest frame of any manifest is a Proposal for 50 members.
 MAX_SERVER_FRAME_BYTES = 1024 * 1024
@@ -29,6 +29,8 @@ Position = Annotated[int, Meta(ge=1, le=MAX_CLUSTER_SIZE)]
 Positions = Annotated[tuple[Position, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 Grants = Annotated[tuple[Amended, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 DelayMs = Annotated[int, Meta(ge=0, le=60_000)]
+# A Hello names two deposits, and its gateway adds the one that it receives.
+DepositDigests = Annotated[tuple[Bytes32, ...], Meta(max_length=3)]
 MemberSignatures = Annotated[tuple[MemberSignature, ...], Meta(max_length=MAX_CLUSTER_SIZE)]
 
 
@@ -180,21 +182,34 @@ class Counted(Record, frozen=True, tag="counted"):
     receipt: Receipt
 
 
+class ListedDeposit(Record, frozen=True):
+    """The voter's deposit in the gateway's ledger, which has had it for at least `age_ms`."""
+
+    digest: Bytes32
+    age_ms: Index
+
+
 class DepositRequest(Record, frozen=True, tag="deposit_request"):
     """A request for a Deposit. A device that is exposed or seated answers with a fallback.
 
     Any other makes a fallback only with a valid `reserve_proof` of `join_keys`, which has its join.
+    The gateway lacks the shares of `listed_deposit`, so a device that has it sends that one.
     """
 
     is_exclusive: bool
     reserve_proof: bytes = b""
     join_keys: bytes = b""
+    listed_deposit: ListedDeposit | None = None
 
 
 class Deposited(Record, frozen=True, tag="deposited"):
-    """The entry that recorded the voter's deposit, whichever device made it. It is no receipt."""
+    """The entry that recorded the voter's deposit, whichever device made it. It is no receipt.
+
+    The gateway's ledger has had the entry for at least `age_ms`.
+    """
 
     entry: ProvenEntry
+    age_ms: Index = 0
 
 
 class RefusalReason(Enum):
@@ -297,6 +312,9 @@ class Hello(Record, frozen=True, tag="hello"):
 
     `deposit_kind` is EXCLUSIVE if the device has ever sent such a deposit, and so never deals.
     Otherwise it is FALLBACK if this cast has sent a deposit.
+
+    `deposit_digests` name this cast's deposit, and one that preceded the cast. While the ledger
+    has any other deposit of the voter, that is the later choice, and the cast gets no seat.
     """
 
     version: Index
@@ -308,6 +326,7 @@ class Hello(Record, frozen=True, tag="hello"):
     seated_ms: Index = 0
     gateway_signature: bytes = b""
     deposit_kind: DepositKind | None = None
+    deposit_digests: Annotated[tuple[Bytes32, ...], Meta(max_length=2)] = ()
 
 
 class Deposit(Record, frozen=True, tag="deposit"):

@@ -155,6 +155,7 @@ class StatusTracker:
         digest, self.receipt_at_s = details.commitment_digest, self._clock.wall_clock()
         is_from_this_cast = digest in state.cast_digests
         state.erase_cast()
+        state.erase_deposits()
         state.receipt, state.attempt, self.is_casting = receipt, None, False
         state.receipt_code_digest = state.code_digest
         state.cast_digests = (digest,) if is_from_this_cast else ()
@@ -227,6 +228,10 @@ class StatusTracker:
             self._state.began_at_s = None
         elif reason is RefusalReason.TOO_LATE:  # A slow clock must not admit the next cast.
             self._state.began_at_s = max(self._clock.get_begin_time_s(), self.closes_at_s)
+        is_final = reason in (RefusalReason.CLOSED, RefusalReason.CANCELLED)
+        if is_final:
+            self._state.erase_deposits()
         if self.is_casting:
             return self.finish_cast(reason.value)
-        return Step(result=build_result(reason.value))
+        is_changed = is_final and self._state.deposit_count > 0
+        return Step(encode(self._state) if is_changed else None, result=build_result(reason.value))

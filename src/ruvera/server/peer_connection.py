@@ -10,7 +10,7 @@ from ruvera.server.sockets import HANDSHAKE_TIMEOUT_S
 
 logger = logging.getLogger(__name__)
 
-PEER_PROTOCOL_VERSION = 6
+PEER_PROTOCOL_VERSION = 7
 MAX_PEER_FRAME_BYTES = 8 * 2**20
 MAX_HELLO_BYTES = 256
 

@@ -13,6 +13,8 @@ const MIN_CLOCK_STEP_MS = 1000;
 /** Updates the times in `state`, which the caller persists. */
 export class CastClock {
   #castStartedMs: number;
+  /** When this page got the choice, by `Date.now`. Unlike `cast_at_s`, it never moves. */
+  #chosenAtMs = -Infinity;
 
   constructor(private readonly state: DeviceState) {
     const castAgeMs = Math.max(Date.now() - 1000 * (state.cast_at_s ?? Infinity), 0);
@@ -22,7 +24,8 @@ export class CastClock {
   /** Starts the deadline at `timeMs`, on the clock of `performance.now`. */
   startCast(timeMs: number): void {
     this.#castStartedMs = timeMs;
-    this.state.cast_at_s = (Date.now() - (performance.now() - timeMs)) / 1000;
+    this.#chosenAtMs = Date.now() - (performance.now() - timeMs);
+    this.state.cast_at_s = this.#chosenAtMs / 1000;
   }
 
   /**
@@ -33,6 +36,18 @@ export class CastClock {
   getCastDurationMs(): number {
     if (this.state.cast_at_s === null) return 0;
     return Math.min(Math.round(performance.now() - this.#castStartedMs), CAST_TIMEOUT_MS);
+  }
+
+  /**
+   * Returns an upper bound on the time since the member confirmed the choice.
+   *
+   * The monotonic clock stops during a sleep, and the wall clock can step. After a reload, no timer
+   * shows such a step, so the bound is infinite.
+   */
+  getMaxChoiceAgeMs(): number {
+    const durationMs = this.getCastDurationMs();
+    if (durationMs >= CAST_TIMEOUT_MS) return Infinity;
+    return Math.max(Date.now() - this.#chosenAtMs, durationMs);
   }
 
   /** Moves `cast_at_s` if the wall clock has stepped during the cast. Returns whether it has. */

@@ -5,6 +5,9 @@
  * fallback to exclusive, since a recovery may drop the reserve.
  * The proof is not persisted, since a recovery may drop its entry while the device is away. It is
  * withdrawn when a gateway lacks the deposit, since the ledger can also delete one.
+ *
+ * A peer cluster counts the cast instead of a recorded deposit only if the cast names that deposit as
+ * its own or as an older one.
  */
 
 import { bytesToHex, equalBytes } from "../bytes.ts";
@@ -12,12 +15,12 @@ import type { ProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { type ProvenDeposit, verifyDepositProof } from "../election/deposit-proof.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { isRecent } from "./cast-clock.ts";
+import { type CastClock, isRecent } from "./cast-clock.ts";
 import type { ElectionContext } from "./context.ts";
 import { computeDepositDigest, PreparedDeposit, upgradeDeposit } from "./deposit.ts";
 import { type Attempt, decryptSecrets, type DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
-import type { Deposit, DepositRequest, ServerFrame } from "./frames.ts";
+import type { Deposit, DepositRequest, ListedDeposit, ServerFrame } from "./frames.ts";
 import { decodeRemainder } from "./join.ts";
 import { verifyJoinIsListed, verifyReserveProof } from "./reserve-proof.ts";
 import type { ServerClaims } from "./server-claims.ts";
@@ -42,6 +45,27 @@ export function getDepositKind(state: DeviceState): "exclusive" | "fallback" | n
   return state.is_exclusive ? "exclusive" : state.deposit && "fallback";
 }
 
+/** Returns the `depositDigests` of a Hello. */
+export function listDepositDigests(state: DeviceState): Uint8Array[] {
+  const preceding = state.preceding_deposit_digest ?? computeDigest(state, state.earlier_deposit);
+  return [computeDigest(state, state.deposit), preceding].filter((digest) => digest !== null);
+}
+
+/** Returns the stored deposit with `digest`, if any. */
+export function findDeposit(state: DeviceState, digest: Uint8Array): Deposit | null {
+  const deposits = [state.deposit, state.earlier_deposit];
+  return deposits.find((deposit) => hasDigest(state, deposit, digest)) ?? null;
+}
+
+function computeDigest(state: DeviceState, deposit: Deposit | null): Uint8Array | null {
+  return deposit && computeDepositDigest(state.manifest_digest, deposit.public);
+}
+
+function hasDigest(state: DeviceState, deposit: Deposit | null, digest: Uint8Array): boolean {
+  const actualDigest = computeDigest(state, deposit);
+  return actualDigest !== null && equalBytes(actualDigest, digest);
+}
+
 /** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
 const SMALL_ROLL_SIZE = 21;
 
@@ -52,12 +76,33 @@ export class Depositor {
   isProofDue = false;
   prepared: PreparedDeposit | null = null;
   #depositedAtMs = -Infinity;
+  /** Whether a gateway's ledger has lacked a deposit of the voter after the cast began. */
+  #isCastFirst = false;
 
   constructor(
     private readonly manifest: Manifest,
     private readonly credential: Credential,
     private readonly claims: ServerClaims,
   ) {}
+
+  /** Forgets what gateways have said during an earlier cast. */
+  startCast(): void {
+    this.proof = null;
+    this.#isCastFirst = false;
+  }
+
+  /**
+   * Records `listed` if it is older than the cast. Returns whether a new Hello must name it.
+   *
+   * The age has grown since the gateway stated it, so no delay makes an older cast seem newer.
+   */
+  recordPrecedingDeposit(state: DeviceState, clock: CastClock, listed: ListedDeposit): boolean {
+    const isNamed = listDepositDigests(state).some((digest) => equalBytes(digest, listed.digest));
+    if (!canDeal(state) || isNamed) return false;
+    if (this.#isCastFirst || listed.ageMs <= clock.getMaxChoiceAgeMs()) return false;
+    state.preceding_deposit_digest = listed.digest;
+    return true;
+  }
 
   /** Computes the part of the next deposit that needs no choice. */
   prepareDeposit(election: ElectionContext): void {
@@ -116,8 +161,17 @@ export class Depositor {
     entry: ProvenEntry,
     serverName: string,
   ): Promise<DepositProof | null> {
-    const { manifest, proof } = this;
-    const proven = await verifyDepositProof(manifest, entry, this.credential.voterIndex);
+    const proven = await verifyDepositProof(this.manifest, entry, this.credential.voterIndex);
+    return this.confirmDeposit(state, proven, serverName);
+  }
+
+  /** Does `confirmEntry` for an entry that the caller has verified. */
+  confirmDeposit(
+    state: DeviceState,
+    proven: ProvenDeposit,
+    serverName: string,
+  ): DepositProof | null {
+    const { proof } = this;
     const { digest } = proven;
     if (proof && equalBytes(proof.digest, digest)) return proof;
     const isOwn = isOwnDeposit(state, digest);
@@ -128,6 +182,8 @@ export class Depositor {
 
   /** Forgets `proof` if `frame` shows that its gateway lacks the deposit. */
   withdrawDeniedProof(frame: ServerFrame): void {
+    if (frame.tag === "deposit_request") this.#isCastFirst ||= !frame.listedDeposit;
+    if (frame.tag === "waiting") this.#isCastFirst ||= isDepositDenial(frame, this.isProofDue);
     if (!this.proof || !isDepositDenial(frame, this.isProofDue)) return;
     // One server suffices, since the member only stays until f + 1 prove it again.
     this.claims.discardClaim(bytesToHex(this.proof.digest));
@@ -137,13 +193,8 @@ export class Depositor {
 }
 
 /** Returns whether `digest` is that of this cast's deposit. */
-export function isOwnDeposit(
-  { deposit, manifest_digest }: DeviceState,
-  digest: Uint8Array,
-): boolean {
-  return (
-    deposit !== null && equalBytes(digest, computeDepositDigest(manifest_digest, deposit.public))
-  );
+export function isOwnDeposit(state: DeviceState, digest: Uint8Array): boolean {
+  return hasDigest(state, state.deposit, digest);
 }
 
 /**

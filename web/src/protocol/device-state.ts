@@ -50,6 +50,8 @@ export type Attempt = z.output<typeof Attempt>;
  *
  * `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
  * that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
+ * `earlier_deposit` is that of an ended cast. It may be the last copy of a deposit in the ledger.
+ * `preceding_deposit_digest` names a deposit that is known to be older than the current cast.
  */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),
@@ -68,6 +70,8 @@ const DeviceState = z.object({
   deposit: z._default(z.nullable(Deposit), null),
   deposit_count: z._default(Index, 0),
   is_exclusive: z._default(z.boolean(), false),
+  earlier_deposit: z._default(z.nullable(Deposit), null),
+  preceding_deposit_digest: z._default(z.nullable(Bytes32), null),
 });
 export type DeviceState = z.output<typeof DeviceState>;
 
@@ -125,6 +129,8 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
     deposit: null,
     deposit_count: 0,
     is_exclusive: false,
+    earlier_deposit: null,
+    preceding_deposit_digest: null,
   };
 }
 
@@ -148,8 +154,18 @@ export function loadDeviceState(
   return stored;
 }
 
-/** Ends the cast, and erases its deposit and an undealt attempt. A dealt one must be resolved. */
+/** Erases the stored deposits, once no set can count them or the member clears the device. */
+export function eraseDeposits(state: DeviceState): void {
+  state.deposit = state.earlier_deposit = null;
+}
+
+/**
+ * Ends the cast, and erases an undealt attempt. A dealt one must be resolved.
+ *
+ * The ledger never replaces a deposit, so the oldest one that it may have is kept.
+ */
 export function eraseCast(state: DeviceState): void {
+  state.earlier_deposit ??= state.deposit;
   state.cast_at_s = state.deposit = null;
   state.cast_digests = [];
   if (!state.attempt?.seat) state.attempt = null;
@@ -164,6 +180,7 @@ export function decodeDeviceState(data: Uint8Array): DeviceState {
 export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
   const state = decodeDeviceState(data);
   eraseCast(state);
+  eraseDeposits(state);
   const hasBegun = state.began_in_time || state.began_at_s !== null;
   const hasBallot = state.attempt !== null || state.exposure_count > 0 || state.deposit_count > 0;
   if (state.receipt || (!hasBegun && !hasBallot)) return null;

@@ -5,8 +5,9 @@ import { getWindowTable } from "../crypto/fixed-base.ts";
 import { BASE, type Point, VALUE_GENERATOR } from "../crypto/group.ts";
 import { getSigningKey, signMessage } from "../crypto/signing.ts";
 import { encodeAnswers } from "../election/ballot-layout.ts";
-import { type ProvenEntry, verifyProvenEntry } from "../election/checkpoint.ts";
+import { verifyProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
+import { verifyDepositProof } from "../election/deposit-proof.ts";
 import type { Manifest } from "../election/manifest.ts";
 import type { Answers } from "../election/question.ts";
 import { type Receipt, verifyVoterReceipt } from "../election/receipt.ts";
@@ -18,8 +19,10 @@ import {
   canDeal,
   Depositor,
   type DepositProof,
+  findDeposit,
   getDepositKind,
   isOwnDeposit,
+  listDepositDigests,
 } from "./depositor.ts";
 import {
   type Attempt,
@@ -39,6 +42,7 @@ import {
   type ClusterRequest,
   decodeServerFrame,
   DEFAULT_NEXT_FRAME_MS,
+  type Deposited,
   type DepositRequest,
   type DeviceFrame,
   type Excluded,
@@ -245,7 +249,7 @@ export class Device {
     const slotValues = encodeAnswers(this.manifest.questions, answers);
     const state = this.#state;
     eraseCast(state);
-    this.#depositor.proof = null;
+    this.#depositor.startCast();
     state.cast_id = confirmation?.castId ?? null;
     if (state.receipt) return this.handleReceipt(state.receipt);
     if (!this.#election && this.status?.refusal)
@@ -299,6 +303,7 @@ export class Device {
       seatedMs: attempt.seat ? seatedMs : 0,
       gatewaySignature: await signMessage(signingKey, gatewayDigest),
       depositKind: getDepositKind(this.#state),
+      depositDigests: listDepositDigests(this.#state),
     };
   }
 
@@ -348,7 +353,7 @@ export class Device {
     if (frame.tag === "deposit_request") {
       step = await this.#sendDeposit(this.#election, attempt, frame);
     } else if (frame.tag === "deposited") {
-      step = await this.#handleDepositEntry(attempt, frame.entry);
+      step = await this.#handleDepositProof(attempt, frame);
     } else if (!canDeal(this.#state)) {
       step = {}; // An honest lobby may have seated the join before its deposit.
     } else if (frame.tag === "roster") {
@@ -460,6 +465,12 @@ export class Device {
     request: DepositRequest,
   ): Promise<Step> {
     const state = this.#state;
+    const listed = request.listedDeposit;
+    if (listed && this.#depositor.recordPrecedingDeposit(state, this.#tracker.clock, listed)) {
+      return { state: encodeDeviceState(state), retryAfterMs: 0 };
+    }
+    const deposit = listed && findDeposit(state, listed.digest);
+    if (deposit) return { frame: deposit };
     if (!state.deposit) {
       const isExclusive = await this.#depositor.isExclusiveDue(state, attempt, request);
       // The deal has erased the remainder of its join, which may also have an earlier choice.
@@ -472,11 +483,19 @@ export class Device {
     return { state: encodeDeviceState(state), frame: state.deposit };
   }
 
-  async #handleDepositEntry(attempt: Attempt, entry: ProvenEntry): Promise<Step> {
+  async #handleDepositProof(attempt: Attempt, { entry, ageMs }: Deposited): Promise<Step> {
+    const state = this.#state;
     this.#depositor.isProofDue = false;
-    const proof = await this.#depositor.confirmEntry(this.#state, entry, this.gatewayName);
+    const proven = await verifyDepositProof(this.manifest, entry, this.credential.voterIndex);
+    const proof = this.#depositor.confirmDeposit(state, proven, this.gatewayName);
+    const listed = { digest: proven.digest, ageMs };
+    if (this.#depositor.recordPrecedingDeposit(state, this.#tracker.clock, listed)) {
+      return { state: encodeDeviceState(state), retryAfterMs: 0 };
+    }
     if (!proof) return { retryAfterMs: 0, needsAgreement: true };
-    if (isOwnDeposit(this.#state, proof.digest) && !canDeal(this.#state)) {
+    const isOwn = isOwnDeposit(state, proof.digest);
+    if (isOwn) state.earlier_deposit = null; // The ledger has one deposit of a voter.
+    if (isOwn && !canDeal(state)) {
       // Only the proven deposit can count the choice, and the member may leave.
       this.#tracker.slotValues = null;
       attempt.encryptedSecrets = EMPTY_BYTES;

@@ -17,7 +17,7 @@ import {
   Signature,
 } from "../serialization.ts";
 
-export const PROTOCOL_VERSION = 6;
+export const PROTOCOL_VERSION = 7;
 export const DEFAULT_NEXT_FRAME_MS = 1250;
 const MAX_SERVER_FRAME_BYTES = 1024 * 1024;
 
@@ -127,11 +127,18 @@ const Refused = defineRecord({
 });
 export type Refused = z.output<typeof Refused>;
 
+const ListedDeposit = defineRecord({ digest: Bytes32, ageMs: Index });
+export type ListedDeposit = z.output<typeof ListedDeposit>;
+
+const Deposited = defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry, ageMs: Index });
+export type Deposited = z.output<typeof Deposited>;
+
 const DepositRequest = defineRecord({
   tag: z.literal("deposit_request"),
   isExclusive: z.boolean(),
   reserveProof: Bytes,
   joinKeys: Bytes,
+  listedDeposit: z.nullable(ListedDeposit),
 });
 export type DepositRequest = z.output<typeof DepositRequest>;
 
@@ -155,7 +162,7 @@ export const ServerFrame = z.union([
   defineRecord({ tag: z.literal("retry_after"), delayMs: DelayMs, serverIndex: z.nullable(Index) }),
   defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
   DepositRequest,
-  defineRecord({ tag: z.literal("deposited"), entry: ProvenEntry }),
+  Deposited,
 ]);
 export type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -202,6 +209,7 @@ const DeviceFrame = z.union([
     seatedMs: Index,
     gatewaySignature: Bytes,
     depositKind: z.nullable(z.enum(["exclusive", "fallback"])),
+    depositDigests: z.array(Bytes32),
   }),
   Deal,
   Deposit,

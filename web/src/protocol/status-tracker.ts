@@ -21,6 +21,7 @@ import {
   type DeviceState,
   encodeDeviceState,
   eraseCast,
+  eraseDeposits,
 } from "./device-state.ts";
 import type { FailureReason, FinalStep, Step } from "./device-step.ts";
 import type { Period, RefusalReason, Refused, ServerFrame, Welcome } from "./frames.ts";
@@ -149,7 +150,8 @@ export class StatusTracker {
     state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
     if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
     state.receipt = receipt;
-    state.attempt = state.deposit = state.cast_at_s = this.slotValues = null;
+    state.attempt = state.cast_at_s = this.slotValues = null;
+    eraseDeposits(state);
     this.isActive = false;
     const reason = isFromThisCast ? "saved" : "already_voted";
     return { state: encodeDeviceState(state), result: { reason, receipt, details } };
@@ -218,6 +220,7 @@ export class StatusTracker {
     if (refusal === "too_late") {
       this.state.began_at_s = Math.max(this.clock.getBeginTimeS(), this.closesAtS);
     }
+    if (refusal === "closed" || refusal === "cancelled") eraseDeposits(this.state);
     return this.isActive ? this.finishCast(refusal) : { isFinalStatus: true };
   }
 

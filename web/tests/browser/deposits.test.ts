@@ -201,7 +201,7 @@ test.for([
     }),
   );
   await depositChoice(page, election.allocateVoter().link);
-  expect(hellos.at(-1)?.at(-1)).toBe("exclusive");
+  expect(hellos.at(-1)?.at(-2)).toBe("exclusive");
 });
 
 test("both pages name the trustees that a deposit waits for", async () => {

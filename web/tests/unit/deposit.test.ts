@@ -85,7 +85,7 @@ function signReserve(joinKeys: Uint8Array): Uint8Array {
 async function requestDeposit(device: Device, isExclusive = true) {
   const hello = await device.buildHello(0);
   const joinKeys = packJoinKeys(hello.tag === "hello" ? [hello.join.header] : []);
-  const request = ["deposit_request", isExclusive, signReserve(joinKeys), joinKeys];
+  const request = ["deposit_request", isExclusive, signReserve(joinKeys), joinKeys, null];
   const { state, frame } = await device.handleFrame(encode(request));
   if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
   return { state, deposit: frame };

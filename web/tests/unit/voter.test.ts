@@ -189,7 +189,7 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
   await vi.advanceTimersByTimeAsync(150);
   expect(await result).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-4)).toBe(150);
+  expect(sockets[1]?.sent[0]?.at(-5)).toBe(150);
 });
 
 test("signs each Hello for the server of its connection", async () => {
@@ -203,7 +203,7 @@ test("signs each Hello for the server of its connection", async () => {
     const hello = sent.at(-1) as [string, number, Uint8Array, [Uint8Array[]], ...Uint8Array[]];
     const serverIndex = manifest.servers.findIndex((server) => url.includes(server.name));
     const digest = base64.decode(getItem(vectors.gatewayDigests, serverIndex));
-    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-2) as Uint8Array);
+    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-3) as Uint8Array);
   }
 });
 
@@ -300,7 +300,7 @@ test("sends no deal that it could not persist, and requests a deposit instead", 
   (await loadClient(state)).mockRejectedValue(new StorageError("disk full"));
   expect(await waitForResult(client.resume(options), 10)).toHaveProperty("receipt");
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-1)).toBe("exclusive");
+  expect(sockets[1]?.sent[0]?.at(-2)).toBe("exclusive");
 });
 
 test("keeps trying without the election key, at bounded intervals", async () => {
@@ -413,7 +413,7 @@ test.for([-3_600_000, 600_000])(
       return tag === "open" ? WELCOME : COUNTED;
     };
     await client.cast([[1]], options);
-    expect(sockets[0]?.sent[1]?.at(-4)).toBe(0);
+    expect(sockets[0]?.sent[1]?.at(-5)).toBe(0);
   },
 );
 

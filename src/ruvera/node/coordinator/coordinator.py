@@ -153,7 +153,9 @@ class Coordinator:
     def _handle_reply(self, sender: int, message: ForwardReply) -> None:
         reply = decode_device_frame(message.frame)
         if isinstance(reply, ClusterReply) and reply.cluster_id in self.rounds:
-            self.rounds[reply.cluster_id].handle_reply(sender, message.voter_index, reply)
+            cluster_round = self.rounds[reply.cluster_id]
+            cluster_round.record_deposit_digests(sender, message)
+            cluster_round.handle_reply(sender, message.voter_index, reply)
 
     def _handle_attach(self, sender: int, message: AttachMember) -> None:
         if cluster_round := self.rounds.get(message.cluster_id):

@@ -224,12 +224,13 @@ class CollectingDeals(RoundStage):
         return age_s < timeout_s
 
     def _select_set(self, reserved_voters: tuple[int, ...]) -> tuple[int, ...] | None:
-        """Return the positions of the reserved dealers with current keys, unless too few."""
+        """Return the positions of the reserved dealers with current keys and casts, if enough."""
         positions = tuple(
             position
             for voter, position in self._deals.positions.items()
             if position in self._deals.deals
             and voter in reserved_voters
             and self._has_current_key(voter)
+            and not self.round.is_cast_superseded(voter)
         )
         return positions if len(positions) >= MIN_SET_SIZE else None

@@ -3,7 +3,7 @@
 from typing import Annotated
 
 from ruvera.election.cluster import CLUSTER_SIZE_LIMIT
-from ruvera.protocol.frames import JoinHeader
+from ruvera.protocol.frames import DepositDigests, JoinHeader
 from ruvera.serialization import Bytes32, Index, Record, Signature
 
 
@@ -17,10 +17,14 @@ class ForwardRequest(Record, frozen=True, tag="forward_request"):
 
 
 class ForwardReply(Record, frozen=True, tag="forward_reply"):
-    """Passes a device's frame to its coordinator."""
+    """Passes a device's frame to its coordinator.
+
+    `deposit_digests` name the deposits that the device's cast has made or follows.
+    """
 
     voter_index: Index
     frame: bytes
+    deposit_digests: DepositDigests = ()
 
 
 class AttachMember(Record, frozen=True, tag="attach_member"):

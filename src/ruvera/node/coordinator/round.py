@@ -15,7 +15,7 @@ from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.attachments import is_attachment_proved
-from ruvera.node.coordinator.messages import AttachMember, ForwardRequest
+from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
@@ -100,6 +100,8 @@ class Round:
         self._route_counts: Counter[int] = Counter()
         # The latest claim of each route that no ticket names, by gateway and voter.
         self._attachments: dict[tuple[int, int], AttachMember] = {}
+        # By gateway and voter.
+        self._deposit_digests: dict[tuple[int, int], tuple[bytes, ...]] = {}
         self._has_roster = bool(self._routes)
         self._silent_voters: set[int] = set()
         self._handled_replies: set[tuple[int, int, type[ClusterReply]]] = set()
@@ -169,6 +171,28 @@ class Round:
             self._silent_voters.discard(voter)
             self.stage.handle_reply(voter, reply, gateway == next(iter(routes)))
         self.stage.advance()
+
+    def record_deposit_digests(self, gateway: int, message: ForwardReply) -> None:
+        """Record the deposits that a member's cast has made or follows."""
+        if message.deposit_digests and gateway in self._routes.get(message.voter_index, ()):
+            self._deposit_digests[gateway, message.voter_index] = message.deposit_digests
+
+    def is_cast_superseded(self, voter: int) -> bool:
+        """Return whether a deposit of a later cast preceded this cluster's reservation of `voter`.
+
+        The proof of that deposit names no other ballot. The ledger orders the two entries, so no
+        deposit that is recorded after this call changes the result.
+        """
+        state = self.context.state
+        if (deposit := state.deposits.get_deposit(voter)) is None:
+            return False
+        if (deposit.ledger_index or 0) > (state.open_clusters[self.cluster_id].opened_index or 0):
+            return False
+        return not any(
+            deposit.digest in self._deposit_digests.get((gateway, voter), ())
+            and self._is_route_proved(gateway, voter)
+            for gateway in self._routes.get(voter, ())
+        )
 
     def _is_route_proved(self, gateway: int, voter: int) -> bool:
         message = self._attachments.get((gateway, voter))

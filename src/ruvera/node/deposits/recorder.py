@@ -15,6 +15,7 @@ from ruvera.election.deposit_entries import (
 from ruvera.election.entries import Entry, Verdict, encode_entry
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
+from ruvera.node.deposits.entry_ages import EntryAges
 from ruvera.node.deposits.holder import BATCH_INTERVAL_S, compute_max_batch_size
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.upload import Holders, Upload
@@ -22,7 +23,7 @@ from ruvera.node.deposits.verification import get_election_key
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
-from ruvera.protocol.frames import Deposit
+from ruvera.protocol.frames import Deposit, ListedDeposit
 from ruvera.runtime import ConditionalTimer
 
 # Twice the usual reply time of a holder in another region.
@@ -54,6 +55,7 @@ class DepositRecorder:
     """Finishes a deposit even if its device has left."""
 
     def __init__(self, context: NodeContext, placement: Placement, copier: DepositCopier) -> None:
+        self.entry_ages = EntryAges(context)
         self._context = context
         self._placement = placement
         self._copier = copier
@@ -108,6 +110,15 @@ class DepositRecorder:
         """Return the entry at `get_proof_index`, if any."""
         index = self.get_proof_index(voter_index)
         return None if index is None else self._context.replica.prove_entry(index)
+
+    def get_listed_deposit(self, voter_index: int) -> ListedDeposit | None:
+        """Return the voter's deposit in the ledger, whether or not its shares are found."""
+        deposit = self._context.state.deposits.get_deposit(voter_index)
+        if deposit is None:
+            return None
+        index = deposit.ledger_index
+        age_ms = 0 if index is None else self.entry_ages.get_min_age_ms(index)
+        return ListedDeposit(deposit.digest, age_ms)
 
     def add_deposit(self, deposit: Deposit, summary: DepositSummary) -> None:
         """Record `deposit`, unless the queue is full or has another deposit of its voter."""

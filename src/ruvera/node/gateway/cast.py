@@ -136,7 +136,9 @@ class Cast(Arrival):
         environment, context, arrival = self._environment, self._context, self._arrival
         self._set_state(CastState.CLUSTER if self.has_seat() else CastState.LOBBY)
         self._admission = _Admission(
-            MemberRelay(context, environment.live_clock, arrival, self._actions),
+            MemberRelay(
+                context, environment.live_clock, arrival, self.deposit.digests, self._actions
+            ),
             TicketSender(context, environment.placement, arrival, self._actions),
             TicketLock(context),
         )
@@ -159,6 +161,8 @@ class Cast(Arrival):
     def handle_deposit(self, deposit: frames.Deposit) -> list[Action]:
         """Process the device's `deposit`."""
         self.deposit.handle_deposit(deposit)
+        if self.relay and not self._context.state.get_reserving_cluster(self.voter_index):
+            self.relay.repeat_reply()  # The deposit may be recorded before the reservation.
         return self.advance()
 
     def handle_deposit_verdict(self, is_valid: bool) -> list[Action]:

@@ -1,5 +1,7 @@
 """The part of a Cast that connects it to whichever server coordinates its cluster."""
 
+from collections.abc import Sequence
+
 from ruvera.crypto.signing import SIGNATURE_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.messages import AttachMember, ForwardReply, ForwardRequest
@@ -29,7 +31,12 @@ class MemberRelay:
     """Forwards frames, follows takeovers, and repairs lost messages by attaching again."""
 
     def __init__(
-        self, context: NodeContext, clock: LiveClock, cast: Arrival, actions: list[Action]
+        self,
+        context: NodeContext,
+        clock: LiveClock,
+        cast: Arrival,
+        deposit_digests: Sequence[bytes],
+        actions: list[Action],
     ) -> None:
         self.voter_index = cast.voter_index
         self.join_id = cast.join_id
@@ -39,6 +46,7 @@ class MemberRelay:
         self._gateway_signature = cast.hello.gateway_signature[:SIGNATURE_SIZE]
         self._context = context
         self._clock = clock
+        self._deposit_digests = deposit_digests
         self._actions = actions
         self.coordinator: int | None = None
         # One for each server, which could otherwise occupy the device.
@@ -73,8 +81,7 @@ class MemberRelay:
         if message.frame != self._last_request:
             self._last_request, self._last_reply = message.frame, None
             return True
-        if self._last_reply is not None:
-            self.forward_reply(self._last_reply)
+        self.repeat_reply()
         return False
 
     def build_decline_request(self, sender: int, message: ForwardRequest) -> bytes | None:
@@ -103,8 +110,13 @@ class MemberRelay:
         """Pass the device's `frame` to the coordinator."""
         self._last_reply = frame
         if self.coordinator is not None:
-            message = ForwardReply(self.voter_index, frame)
+            message = ForwardReply(self.voter_index, frame, tuple(self._deposit_digests))
             self._actions.append(SendMessage(self.coordinator, message))
+
+    def repeat_reply(self) -> None:
+        """Pass the device's answer to the latest request again, if there is one."""
+        if self._last_reply is not None:
+            self.forward_reply(self._last_reply)
 
     def follow_cluster(self, cluster_id: bytes, now_s: float) -> float:
         """Keep this member attached to the coordinator of `cluster_id`, which has not ended.
@@ -133,8 +145,8 @@ class MemberRelay:
                 self._gateway_signature,
             )
             self._actions.append(SendMessage(self.coordinator, message))
-            if self._last_request == self._poll and self._last_reply is not None:
-                self.forward_reply(self._last_reply)
+            if self._last_request == self._poll:
+                self.repeat_reply()
             self._actions.append(ProbeServer(self.coordinator))
         return min(delay_s, self._last_contact_s + interval_s - now_s)
 
