@@ -437,6 +437,14 @@ def test_wrong_trustee_key_file_is_refused(run_command, source, message):
     assert message in run_command(CREATE_COMMAND, 1).stderr
 
 
+def test_trustee_run_records_its_election_in_the_key_directory(run_command, monkeypatch):
+    run_command(CREATE_COMMAND)
+    monkeypatch.setattr("ruvera.cli.trustee.run_trustee_process", lambda *_: None)
+    run_command("trustee run --election election --keys anna --data data")
+    output = run_command("trustee erase-keys --keys anna --cancelled", 1, stdin="n\n").output
+    assert f"election {load_manifest(Path('election')).digest.hex()[:16]}" in output
+
+
 def test_trustee_refuses_other_keys_and_erases_its_own_only_on_request(run_command):
     run_command(CREATE_COMMAND)
     run_command("trustee generate-keys --name anna --keys other")

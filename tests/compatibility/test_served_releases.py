@@ -156,6 +156,17 @@ def test_servers_of_the_cancelled_meeting_state_its_reason(release):
         assert CANCELLATION_REASON in run_command("result --election election", 1).output
 
 
+@for_each_meeting
+@pytest.mark.parametrize("file_name", [f"initialized-{'a' * 16}", f"election-{'a' * 64}.json"])
+def test_stored_proof_erases_no_trustee_key_of_another_election(release, file_name):
+    extract_meeting(release, "closed")
+    Path("test-keys/anna", file_name).touch()
+    files = read_tree("test-keys")
+    command = "trustee erase-keys --keys test-keys/anna --proof result-proof.json"
+    assert f"starts with {'a' * 16}" in run_command(command, 1).output
+    assert read_tree("test-keys") == files
+
+
 @pytest.mark.parametrize("phase", ["closed", "cancelled"])
 @for_each_meeting
 def test_stored_proof_erases_the_keys_of_servers_and_trustees(release, phase):

@@ -11,7 +11,7 @@ from unittest.mock import patch
 import click
 from msgspec import msgpack
 
-from ruvera.server.admission import raise_descriptor_limit
+from ruvera.net.descriptor_limit import raise_descriptor_limit
 from tests.independent import (  # noqa: F401 (they register)
     decision_scenarios,
     large_scenarios,

@@ -9,12 +9,12 @@ from ruvera.admin.key_erasure import (
     erase_file,
     find_secret_key_files,
     has_erasure_begun,
-    list_unfinished_elections,
 )
 from ruvera.cli.election_format import (
     select_proof_format,
     select_record_format,
 )
+from ruvera.cli.erasure_guard import check_keys_are_unused
 from ruvera.cli.path_types import DIRECTORY, EXISTING_FILE, EXISTING_PATH
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.election.files import create_file, encode_json_document
@@ -26,7 +26,6 @@ from ruvera.election.identity import (
     load_identity,
     save_identity,
 )
-from ruvera.errors import InputError
 
 _keys_option = click.option(
     "--keys",
@@ -126,20 +125,10 @@ def erase_keys(
     if not has_erasure_begun(key_directory):
         for manifest in manifests:
             find_server_index(manifest, load_identity(key_directory))
-    fingerprints = list_unfinished_elections(key_directory, manifests)
-    if cancelled:
-        for election in [f"election {item}" for item in fingerprints] or ["their election"]:
-            click.confirm(
-                f"Without the keys of a majority of servers, no ballot of {election} can ever be "
-                "counted. Erase?",
-                abort=True,
-            )
-    elif fingerprints:
-        raise InputError(
-            "nothing was erased: the keys are also used by each election whose fingerprint starts "
-            f"with {' or '.join(fingerprints)}. Add its --proof once it has a result, or "
-            "--cancelled if it was cancelled"
-        )
+    warning_template = (
+        "Without the keys of a majority of servers, no ballot of {election} can ever be counted."
+    )
+    check_keys_are_unused(key_directory, manifests, cancelled, warning_template)
     for path in paths:
         erase_file(path)
         click.echo(f"Erased {path}")

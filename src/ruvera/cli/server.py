@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from ruvera.admin.key_erasure import get_marker_path
 from ruvera.election.closing_record import FileKeyDirectoryStore, KeyDirectoryRecord
 from ruvera.election.files import write_new_file
 from ruvera.errors import InputError, RuveraError
@@ -63,7 +64,7 @@ def initialize_server(election_directory: Path, key_directory: Path, data_direct
             "this server was already initialized, and has taken part in this election; run "
             "`ruvera server`, which also recovers from an empty data directory"
         )
-    marker_path = key_directory / f"initialized-{manifest.digest.hex()[:16]}"
+    marker_path = get_marker_path(key_directory, manifest)
     is_repeated = marker_path.exists()
     # The keys may be a backup from before the first start, so other servers may hold ballots.
     is_late = is_repeated or time.time() >= manifest.opens_at_s

@@ -5,7 +5,7 @@ from random import SystemRandom
 
 import click
 
-from ruvera.admin.key_erasure import erase_file
+from ruvera.admin.key_erasure import erase_file, mark_keys_as_used
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -13,6 +13,7 @@ from ruvera.cli.client_support import (
     print_line,
 )
 from ruvera.cli.election_format import select_proof_format
+from ruvera.cli.erasure_guard import check_keys_are_unused
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.election.identity import PUBLIC_KEYS_FILE
 from ruvera.election.manifest import Manifest, validate_server_name
@@ -117,6 +118,8 @@ def run_trustee(manifest: Manifest, key_directory: Path, data_directory: Path) -
 
     Run it until it reports completion. It may be stopped and started again at any time.
     """
+    find_trustee_index(manifest, load_trustee_keys(key_directory))
+    mark_keys_as_used(key_directory, manifest)
     storage = open_storage(data_directory, manifest)
     run_trustee_process(
         manifest, get_election_directory(), key_directory, data_directory, storage, print_line
@@ -125,20 +128,25 @@ def run_trustee(manifest: Manifest, key_directory: Path, data_directory: Path) -
 
 @trustee_group.command("erase-keys")
 @_keys_option
-@click.option("--proof", "proof_path", type=EXISTING_FILE, help="A file from `keys prove-result`.")
+@click.option(
+    "--proof",
+    "proof_paths",
+    multiple=True,
+    type=EXISTING_FILE,
+    help="A file from `keys prove-result`. Repeat for each election that has used the keys.",
+)
 @click.option("--cancelled", is_flag=True, help="Erase without a result, after a confirmation.")
-def erase_keys(key_directory: Path, proof_path: Path | None, cancelled: bool) -> None:
+def erase_keys(key_directory: Path, proof_paths: tuple[Path, ...], cancelled: bool) -> None:
     """Erase a trustee's secret keys after the result."""
-    if proof_path is not None:
-        manifest = select_proof_format(proof_path).verify_result_proof(proof_path)
-        find_trustee_index(manifest, load_trustee_keys(key_directory))
-    elif cancelled:
-        click.confirm(
-            "Without these keys, deposited ballots may go uncounted. If the trustees hold a part "
-            "of the election key, the whole result may be lost. Erase?",
-            abort=True,
-        )
-    else:
+    if not (proof_paths or cancelled):
         raise click.UsageError("pass --proof or, for a cancelled election, --cancelled")
+    manifests = [select_proof_format(path).verify_result_proof(path) for path in proof_paths]
+    for manifest in manifests:
+        find_trustee_index(manifest, load_trustee_keys(key_directory))
+    warning_template = (
+        "Without these keys, deposited ballots of {election} may go uncounted. If the trustees "
+        "hold a part of the election key, the whole result may be lost."
+    )
+    check_keys_are_unused(key_directory, manifests, cancelled, warning_template)
     erase_file(key_directory / SECRET_KEYS_FILE)
     click.echo(f"Erased {key_directory / SECRET_KEYS_FILE}. Destroy every backup of it.")

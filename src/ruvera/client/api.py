@@ -28,6 +28,8 @@ from ruvera.api.responses import (
     TurnoutResponse,
 )
 from ruvera.client.failover import UnreachableError, cancel_tasks, run_hedged
+from ruvera.client.http_resolver import HttpResolver
+from ruvera.client.progress import limit_stall, record_progress
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.crypto.group import Point
 from ruvera.election.checkpoint import Checkpoint, ProvenEntry, verify_checkpoint
@@ -81,13 +83,17 @@ class MissingEvidenceError(ApiError, UnreachableError):
 
 @dataclass(frozen=True, slots=True)
 class _Request:
-    """A `body` makes it a POST. `max_bytes` replaces MAX_RESPONSE_BYTES."""
+    """A `body` makes it a POST. `max_bytes` replaces MAX_RESPONSE_BYTES.
+
+    If `is_download`, the response may be large, and only its stall times out.
+    """
 
     path: str
     body: bytes | None = None
     byte_range: str | None = None
     max_bytes: int | None = None
     expects_continue: bool = False
+    is_download: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,7 +112,8 @@ class ApiClient:
     refusal or a result has no proof, and a recovery may have dropped a receipt, so
     `required_agreement_count` servers must give those: one more than may be malicious, or only
     server `server_index`. Each method raises UnreachableError if too few servers are available, or
-    if a response takes more than `timeout_s`.
+    if a response takes more than `timeout_s`. Evidence, the roll and pages may take longer while
+    they keep arriving.
     """
 
     def __init__(
@@ -129,7 +136,8 @@ class ApiClient:
 
     async def __aenter__(self) -> Self:
         timeout = aiohttp.ClientTimeout(sock_read=self._timeout_s)
-        self._session = aiohttp.ClientSession(timeout=timeout)
+        connector = aiohttp.TCPConnector(resolver=HttpResolver(), limit=0)
+        self._session = aiohttp.ClientSession(connector=connector, timeout=timeout)
         return self
 
     async def __aexit__(self, *_exception: object) -> None:
@@ -263,7 +271,7 @@ class ApiClient:
             return data
 
         path = f"/v1/evidence/{entry.subtotal.cluster_id.hex()}"
-        request = _Request(path, max_bytes=MAX_EVIDENCE_BYTES)
+        request = _Request(path, max_bytes=MAX_EVIDENCE_BYTES, is_download=True)
         try:
             return await self._fetch_value(request, check_evidence)
         except MissingEvidenceError:
@@ -289,7 +297,7 @@ class ApiClient:
 
     async def get_bytes(self, path: str) -> bytes:
         """Return the response body of `path`, of at most MAX_RESPONSE_BYTES."""
-        return await self._fetch_value(_Request(path), bytes)
+        return await self._fetch_value(_Request(path, is_download=True), bytes)
 
     async def get_roll_part(self, offset: int, size: int) -> bytes:
         """Return exactly `size` unverified bytes of the roll file, from `offset` on."""
@@ -299,7 +307,9 @@ class ApiClient:
                 raise VerificationError(f"it sent {len(data)} bytes of the roll, expected {size}")
             return data
 
-        request = _Request("/v1/roll", byte_range=f"{offset}-{offset + size - 1}", max_bytes=size)
+        request = _Request(
+            "/v1/roll", byte_range=f"{offset}-{offset + size - 1}", max_bytes=size, is_download=True
+        )
         return await self._fetch_value(request, check_size)
 
     async def download(self, path: str, stream: BinaryIO, offset: int = 0) -> None:
@@ -386,7 +396,9 @@ class ApiClient:
     ) -> AsyncIterator[PageT]:
         next_start: int | None = start
         while next_start is not None:
-            request = _Request(f"{path}?start={next_start}&limit={MAX_PAGE_LIMIT}")
+            request = _Request(
+                f"{path}?start={next_start}&limit={MAX_PAGE_LIMIT}", is_download=True
+            )
             page = await self._fetch_value(request, partial(_decode_page, page_type, next_start))
             yield page
             next_start = page.next_start
@@ -398,7 +410,9 @@ class ApiClient:
         self, request: _Request, parse: Callable[[bytes], T], server: ServerInfo
     ) -> T:
         response = await self._open_response(request, server)
-        return parse(await _read_body(response, request.max_bytes or MAX_RESPONSE_BYTES))
+        return parse(
+            await read_body(response, request.max_bytes or MAX_RESPONSE_BYTES, request.is_download)
+        )
 
     async def _run_request(
         self,
@@ -444,7 +458,7 @@ class ApiClient:
 
         servers = [server for server in self._servers if server.name not in responders.names]
         try:
-            async with asyncio.timeout(self._timeout_s):
+            async with limit_stall(self._timeout_s):
                 server, value = await run_hedged(
                     servers, record_failure, discard_response, batch_factor=batch_factor
                 )
@@ -489,7 +503,7 @@ class ApiClient:
             )
         if status == (HTTPStatus.PARTIAL_CONTENT if request.byte_range else HTTPStatus.OK):
             return response
-        body = _decode_json(await _read_body(response, _MAX_ERROR_BYTES), ErrorResponse)
+        body = _decode_json(await read_body(response, _MAX_ERROR_BYTES), ErrorResponse)
         message = remove_control_characters(body.message)
         if body.error == "evidence_unreachable":
             raise MissingEvidenceError(status, body.error, message, body.silent_servers)
@@ -521,11 +535,16 @@ def describe_connect_error(error: aiohttp.ClientConnectorError) -> str:
     return str(error.os_error) or type(error.os_error).__name__
 
 
-async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
+async def read_body(
+    response: aiohttp.ClientResponse, max_bytes: int, is_download: bool = False
+) -> bytes:
+    """Return the body of `response`. If `is_download`, its progress extends the timeouts."""
     body = BytesIO()
     async with response:
         async for chunk in response.content.iter_any():
             body.write(chunk)
+            if is_download:
+                record_progress(len(chunk))
             if body.tell() > max_bytes:
                 raise VerificationError(f"response is larger than {max_bytes} bytes")
     return body.getvalue()

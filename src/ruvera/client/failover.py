@@ -2,10 +2,12 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
-from itertools import count, islice
+from dataclasses import dataclass
+from itertools import chain, count, islice
 from random import Random
 from typing import TypeVar
 
+from ruvera.client.progress import MIN_BYTES_PER_S, observe_progress
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError
 from ruvera.protocol.frames import MAX_BACKOFF_S
@@ -75,6 +77,17 @@ class Backoff:
         return self.record_failure()
 
 
+@dataclass(slots=True)
+class _Download:
+    """`byte_count` is what the request to `server` has received in the current wait."""
+
+    server: ServerInfo
+    byte_count: int = 0
+
+    def add_bytes(self, byte_count: int) -> None:
+        self.byte_count += byte_count
+
+
 async def run_hedged(
     servers: Iterable[ServerInfo],
     request: Callable[[ServerInfo], Awaitable[T]],
@@ -88,7 +101,12 @@ async def run_hedged(
     that `record_error` returns. A slow request is not cancelled by its hedge, since the slow link
     may be the client's own. `discard` releases each result that is not returned. Each hedge starts
     `batch_factor` times as many requests as the previous one.
+
+    While a body arrives, the hedge delay grows without a limit. A hedge then only tests whether the
+    server or the client's link is slow, and is cancelled unless it is much faster.
     """
+    downloads: dict[asyncio.Future[T], _Download] = {}
+    body_delay_s = HEDGE_DELAY_S
     remaining_servers = iter(servers)
     tasks: list[asyncio.Future[T]] = []
     last_failure = "no server is left to try"
@@ -99,8 +117,22 @@ async def run_hedged(
     resume_s = loop.time()
     try:
         while (batch := list(islice(remaining_servers, batch_size))) or tasks:
-            tasks += [asyncio.ensure_future(request(server)) for server in batch]
-            await _wait_for_first(tasks, hedge_delay_s)
+            downloads = {task: downloads[task] for task in tasks}
+            for download in map(_Download, batch):
+                with observe_progress(download.add_bytes):
+                    tasks.append(asyncio.ensure_future(request(download.server)))
+                downloads[tasks[-1]] = download
+            if await _wait_for_bytes(tasks, downloads, hedge_delay_s):
+                redundant_tasks = _list_redundant_tasks(downloads)
+                redundant_servers = [downloads[task].server for task in redundant_tasks]
+                remaining_servers = chain(remaining_servers, redundant_servers)
+                tasks = [task for task in tasks if task not in redundant_tasks]
+                await cancel_tasks(redundant_tasks, discard)
+                body_delay_s *= HEDGE_DELAY_FACTOR
+                due_s = loop.time() + body_delay_s
+                while (delay_s := min(due_s - loop.time(), MAX_HEDGE_DELAY_S)) > 0:
+                    if not await _wait_for_bytes(tasks, downloads, delay_s):
+                        break
             batch_size = 1
             if not any(task.done() for task in tasks):
                 hedge_delay_s = min(hedge_delay_s * HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_S)
@@ -124,6 +156,25 @@ async def run_hedged(
     finally:
         await cancel_tasks(tasks, discard)
     raise UnreachableError(f"no server is available; last failure: {last_failure}")
+
+
+async def _wait_for_bytes(
+    tasks: list[asyncio.Future[T]], downloads: dict[asyncio.Future[T], _Download], timeout_s: float
+) -> bool:
+    """Wait as `_wait_for_first`. Return whether no task is done, but a body has been arriving."""
+    for download in downloads.values():
+        download.byte_count = 0
+    await _wait_for_first(tasks, timeout_s)
+    has_bytes = any(item.byte_count > MIN_BYTES_PER_S * timeout_s for item in downloads.values())
+    return has_bytes and not any(task.done() for task in tasks)
+
+
+def _list_redundant_tasks(downloads: dict[asyncio.Future[T], _Download]) -> list[asyncio.Future[T]]:
+    """Return the receiving tasks that follow the oldest one whose rate is near the highest."""
+    tasks = [task for task, download in downloads.items() if download.byte_count]
+    min_count = max(downloads[task].byte_count for task in tasks) / HEDGE_DELAY_FACTOR
+    kept_task = next(task for task in tasks if downloads[task].byte_count >= min_count)
+    return tasks[tasks.index(kept_task) + 1 :]
 
 
 async def _wait_for_first(tasks: list[asyncio.Future[T]], timeout_s: float) -> None:

@@ -12,6 +12,7 @@ import msgspec
 from aiohttp.connector import Connection
 
 from ruvera.api.responses import StatusResponse
+from ruvera.client.http_resolver import HttpResolver
 from ruvera.deployment.findings import Finding
 from ruvera.election.manifest import Manifest
 from ruvera.page.site import INDEX_FILE
@@ -39,7 +40,9 @@ def create_browser_session(timeout_s: float) -> aiohttp.ClientSession:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.load_default_certs()
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0, force_close=True),
+        connector=aiohttp.TCPConnector(
+            ssl=context, limit=0, force_close=True, resolver=HttpResolver()
+        ),
         timeout=aiohttp.ClientTimeout(total=timeout_s),
         response_class=_Response,
     )

@@ -1,6 +1,5 @@
 """Measures event loop lag, and refuses the connections that the process cannot afford."""
 
-import resource
 import socket
 import struct
 import sys
@@ -13,7 +12,6 @@ from ruvera.server.busy_time import BusyTimeMeter
 from ruvera.server.client_hello import ClientKind, classify_client
 from ruvera.server.sockets import LISTEN_BACKLOG, AcceptDecision
 
-MAX_FILE_DESCRIPTORS = 10_240
 # The other descriptors stay free for peer connections and files.
 PUBLIC_DESCRIPTOR_SHARE = 0.75
 # After a cold start, the retries of all waiting devices would take most of the replay's CPU time.
@@ -33,16 +31,6 @@ READER_BURST_WINDOW_S = 10.0
 
 # The field tcpi_last_data_recv of Linux's struct tcp_info.
 _LAST_DATA_RECEIVED_MS = struct.Struct("52xI")
-
-
-def raise_descriptor_limit() -> int:
-    """Raise the soft limit on open files toward MAX_FILE_DESCRIPTORS; return the usable count."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    usable_count = MAX_FILE_DESCRIPTORS
-    if hard_limit != resource.RLIM_INFINITY:
-        usable_count = min(usable_count, hard_limit)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, usable_count), hard_limit))
-    return usable_count
 
 
 def get_accept_delay_s(tcp_socket: socket.socket) -> float:

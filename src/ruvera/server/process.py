@@ -23,12 +23,12 @@ from ruvera.election.manifest import Manifest, load_current_manifest
 from ruvera.election.roll import Roll
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
+from ruvera.net.descriptor_limit import raise_descriptor_limit
 from ruvera.node.node import TallyNode
 from ruvera.protocol.fragments import check_erasure_coding
 from ruvera.server.admission import (
     PUBLIC_DESCRIPTOR_SHARE,
     AdmissionControl,
-    raise_descriptor_limit,
 )
 from ruvera.server.announcements import Announcements
 from ruvera.server.core_dumps import disable_core_dumps

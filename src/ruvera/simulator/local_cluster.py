@@ -10,7 +10,7 @@ from typing import Self
 from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest
 from ruvera.election.question import Question
-from ruvera.server.admission import raise_descriptor_limit
+from ruvera.net.descriptor_limit import raise_descriptor_limit
 from ruvera.server.storage import initialize_data_directory
 from ruvera.simulator.election_setup import (
     DEFAULT_TRUSTEE_COUNT,

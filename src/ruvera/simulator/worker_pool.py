@@ -14,7 +14,7 @@ import msgspec
 from ruvera.client.api import ApiClient
 from ruvera.election.manifest import Manifest
 from ruvera.errors import RuveraError
-from ruvera.server.admission import raise_descriptor_limit
+from ruvera.net.descriptor_limit import raise_descriptor_limit
 from ruvera.simulator.history import write_json_lines
 from ruvera.simulator.monitor import poll_random_servers
 from ruvera.simulator.processes import kill_child, send_command, start_child

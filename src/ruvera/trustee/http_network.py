@@ -12,7 +12,9 @@ from ruvera.api import mirror_messages as messages
 from ruvera.api import trustee_messages
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
 from ruvera.api.trustee_messages import SubmissionReply
-from ruvera.client.api import ApiClient, describe_connect_error
+from ruvera.client.api import ApiClient, describe_connect_error, read_body
+from ruvera.client.http_resolver import HttpResolver
+from ruvera.client.progress import limit_stall
 from ruvera.client.rollback import report_checkpoint
 from ruvera.client.tls import build_url, get_pinned_context
 from ruvera.consensus.mirror_slices import LedgerSlice
@@ -99,27 +101,30 @@ class HttpNetwork:
         timeout_s: float = TRANSFER_TIMEOUT_S,
     ) -> T:
         try:
-            async with self._session.request(
-                "GET" if body is None else "POST",
-                build_url(server, path),
-                data=None if body is None else BytesIO(body),
-                headers=self._headers.get(server.name),
-                # A server aborts the connection if a large body arrives before it is admitted.
-                expect100=body is not None,
-                ssl=get_pinned_context(server.certificate),
-                allow_redirects=False,
-                timeout=aiohttp.ClientTimeout(total=timeout_s),
-            ) as response:
+            async with (
+                limit_stall(timeout_s),
+                self._session.request(
+                    "GET" if body is None else "POST",
+                    build_url(server, path),
+                    data=None if body is None else BytesIO(body),
+                    headers=self._headers.get(server.name),
+                    # A server aborts the connection if a large body arrives before it is admitted.
+                    expect100=body is not None,
+                    ssl=get_pinned_context(server.certificate),
+                    allow_redirects=False,
+                    timeout=aiohttp.ClientTimeout(),
+                ) as response,
+            ):
                 size = response.content_length
                 if size is None or size > messages.MAX_BODY_BYTES:
                     raise ConnectionError(f"its response has the Content-Length {size}")
-                data = await response.content.readexactly(size)
+                data = await read_body(response, size, is_download=True)
                 if response.status != HTTPStatus.OK:
                     raise ConnectionError(f"its response has the status {response.status}")
                 return decoder.decode(data)
         except aiohttp.ClientConnectorError as error:
             raise ConnectionError(describe_connect_error(error)) from error
-        except (aiohttp.ClientError, RuveraError, EOFError, UnicodeError) as error:
+        except (aiohttp.ClientError, RuveraError, UnicodeError) as error:
             raise ConnectionError(str(error)) from error
 
 
@@ -131,7 +136,7 @@ async def open_http_network(
 ) -> AsyncIterator[HttpNetwork]:
     """Yield a network whose connections close with the context."""
     # Unreachable servers must not use up a shared limit.
-    connector = aiohttp.TCPConnector(limit=0)
+    connector = aiohttp.TCPConnector(limit=0, resolver=HttpResolver())
     async with (
         aiohttp.ClientSession(connector=connector, auto_decompress=False) as session,
         ApiClient(manifest) as api,

@@ -24,6 +24,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.election.parallel import get_core_count
 from ruvera.election.verified_roll import open_verified_roll
 from ruvera.errors import InputError
+from ruvera.net.descriptor_limit import raise_descriptor_limit
 from ruvera.runtime import Storage
 from ruvera.trustee.admissibility_workers import open_prevalidator
 from ruvera.trustee.evidence_verifier import BatchRunner
@@ -93,6 +94,7 @@ def run_service(
                 with suppress(OSError):
                     print_line(describe_status(service.get_status()))
 
+    raise_descriptor_limit()
     logging.basicConfig(format="%(message)s")
     logging.getLogger("ruvera").setLevel(logging.INFO)
     try:
