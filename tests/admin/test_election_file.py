@@ -79,6 +79,22 @@ def test_decision_follows_the_stated_rule(load_questions, text, counts, expected
     assert outcome.decision.value == expected_decision
 
 
+@pytest.mark.parametrize(
+    ("text", "counts", "expected_summary"),
+    [
+        (CHOICE, (5, 4, 3), 'Elected: "Kim", "Eva" and "Olof". Left vacant: 2 seats.'),
+        (
+            'question = "Board"\noptions = ["Kim"]\nnone_option = "Nobody"\n',
+            (5, 0),
+            'Elected: "Kim". Left vacant: 4 seats.',
+        ),
+    ],
+)
+def test_seats_beyond_the_candidates_stay_vacant(load_questions, text, counts, expected_summary):
+    (question,) = load_questions(f"{text}seats = 5")
+    assert decide_question(question, counts, 5, 20).outcome.summary == expected_summary
+
+
 def test_empty_answers_make_all_ballots_the_base_of_a_plurality(load_questions):
     (question,) = load_questions(CHOICE + "seats = 2\nmin_choices = 0")
     assert (question.min_choices, question.rules.base) == (0, VoteBase.BALLOTS)
@@ -102,7 +118,8 @@ def test_random_order_leaves_the_other_options_last(load_questions):
         (MOTION + "seats = 1", r"\['motion_option'\] do not apply to a choice"),
         (CHOICE + 'seats = 1\ntie = "pass"', "do not apply to a choice"),
         (CHOICE + 'majority = "absolute"', "write seats = 1"),
-        (CHOICE + "seats = 4", "seats is 4 .* expected 1 to 3"),
+        (CHOICE + "seats = 4\nmax_choices = 4", "max_choices is 4, expected 1 to 3"),
+        (CHOICE + "seats = 1001", "seats is 1001, expected 1 to 1000"),
         (CHOICE + "seats = 0", "seats is 0"),
         (CHOICE + "seats = 2\nmin_choices = 3", "min_choices is 3, expected 0 to 2"),
         (CHOICE + 'seats = 2\nmin_choices = 0\nmajority = "1/2"', "min_choices = 1 and a blank_"),

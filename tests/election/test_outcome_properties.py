@@ -2,6 +2,7 @@
 
 from itertools import combinations
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
@@ -27,7 +28,7 @@ def draw_question(draw):
     bases = list(VoteBase)[1:] if min_choices == 0 and max_choices > 1 else list(VoteBase)
     rules = Rules(
         motion_option=order[0] if is_motion else None,
-        seats=1 if is_motion else draw(st.integers(1, candidate_count)),
+        seats=1 if is_motion else draw(st.integers(1, candidate_count + 2)),
         required_fraction=fraction,
         is_strict=fraction not in (None, (1, 1)) and draw(st.booleans()),
         base=draw(st.sampled_from(bases)),
@@ -52,7 +53,7 @@ def list_valid_answers(question):
     return answers + [(option,) for option in question.exclusive_options]
 
 
-def decide_plainly(question, answers, member_count):
+def decide_plainly(question, answers, member_count, version):
     """Return the decision, the winners and the tied options, from the individual answers."""
     rules = question.rules
     numerator, denominator = rules.quorum_fraction or (0, 1)
@@ -74,7 +75,9 @@ def decide_plainly(question, answers, member_count):
     if rules.motion_option is not None:
         is_passed = rules.motion_option in qualified
         return ("passed", {rules.motion_option}, set()) if is_passed else ("rejected", set(), set())
-    # Enumerate every way to break the ties. "None of the above" stands once for each seat.
+    if version > 4 and rules.none_option is not None:
+        qualified = [option for option in qualified if counts[option] > counts[rules.none_option]]
+    # Enumerate every way to break the ties. In version 4, "None of the above" stands for each seat.
     entrants = qualified + [rules.none_option] * (rules.seats - 1) * (
         rules.none_option in qualified
     )
@@ -88,10 +91,11 @@ def decide_plainly(question, answers, member_count):
     return "tied" if tied else "decided" if winners else "no_winner", winners, tied
 
 
+@pytest.mark.parametrize("version", [4, MANIFEST.version])
 @settings(max_examples=400, deadline=None)
 @given(st.lists(draw_question(), min_size=1, max_size=3), st.integers(0, 3), st.data())
-def test_outcome_agrees_with_a_plain_count(questions, absent_count, data):
-    manifest = replace(MANIFEST, questions=tuple(questions))
+def test_outcome_agrees_with_a_plain_count(version, questions, absent_count, data):
+    manifest = replace(MANIFEST, version=version, questions=tuple(questions))
     answer_strategies = (st.sampled_from(list_valid_answers(item)) for item in questions)
     ballots = data.draw(st.lists(st.tuples(*answer_strategies), max_size=12))
     slots = [[0] * manifest.slot_count, *map(manifest.layout.encode_answers, ballots)]
@@ -101,4 +105,4 @@ def test_outcome_agrees_with_a_plain_count(questions, absent_count, data):
     for index, (question, item) in enumerate(zip(questions, result.questions, strict=True)):
         outcome, answers = item.outcome, [ballot[index] for ballot in ballots]
         actual = outcome.decision.value, set(outcome.winning_options), set(outcome.tied_options)
-        assert actual == decide_plainly(question, answers, member_count)
+        assert actual == decide_plainly(question, answers, member_count, version)

@@ -114,7 +114,9 @@ def test_quorum_follows_the_electorate_and_includes_blank_ballots():
         (1, (5, 3, 0, 1, 9), 18, '"A" won with 5 of 9 votes.'),
         (1, (1, 1, 0, 0, 0), 2, 'No decision: "A" and "B" are tied at 1 vote each.'),
         (1, (3, 2, 0, 4, 0), 9, 'There is no winner: "None" has 4 of 9 votes.'),
-        (1, (4, 2, 0, 4, 0), 10, 'No decision: "A" and "None" are tied at 4 votes each.'),
+        (1, (4, 2, 0, 4, 0), 10, 'There is no winner: "A" and "None" each have 4 of 10 votes.'),
+        (3, (8, 4, 1, 4, 0), 12, 'Elected: "A". Left vacant: 2 seats.'),
+        (2, (8, 4, 4, 4, 0), 12, 'Elected: "A". Left vacant: 1 seat.'),
         (1, (0, 0, 0, 0, 4), 4, "There is no winner: no option has a vote."),
         (2, (5, 9, 4, 0, 0), 10, 'Elected: "B" and "A".'),
         (2, (7, 7, 4, 0, 0), 10, 'Elected: "A" and "B".'),
@@ -133,6 +135,12 @@ def test_seats_go_to_the_most_votes_and_no_tie_is_broken(
 ):
     result = decide_question(create_board_election(seats), counts, ballot_count, 30)
     assert result.outcome.summary == expected_summary
+
+
+def test_result_of_version_4_keeps_its_tie_with_the_none_option():
+    manifest = create_test_election(1, 30, questions=(create_board_election(1),)).manifest
+    result = build_result(replace(manifest, version=4), Tally(10, ((4, 2, 0, 4, 0),)), 30)
+    assert result.outcome.summary == 'No decision: "A" and "None" are tied at 4 votes each.'
 
 
 def test_winner_needs_the_share_of_the_ballots_that_are_not_blank():

@@ -29,9 +29,11 @@ def decide_question(question, counts, record):
     seats, none_option = rules["seats"], rules["none_option"]
     options = {i for i, count in enumerate(counts) if count >= required_count}
     options -= set(rules["abstention_options"])
-    ranking = [counts[i] for i in options for _ in range(seats if i == none_option else 1)]
+    if none_option is not None:
+        options = {i for i in options if counts[i] > counts[none_option]}
+    ranking = [counts[i] for i in options]
     last_count, next_count = [*sorted(ranking, reverse=True), *[0] * (seats + 1)][seats - 1 :][:2]
-    winners = {i for i in options if counts[i] > next_count} - {none_option}
+    winners = {i for i in options if counts[i] > next_count}
     tied = {i for i in options if counts[i] == next_count == last_count}
     if len(tied) > 1:
         return "tied", winners, tied

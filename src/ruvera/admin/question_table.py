@@ -88,11 +88,13 @@ def build_question(table: QuestionTable, languages: Sequence[str]) -> Question:
     ]
     if table.randomize_options and len(candidates) < 2:
         raise InputError("randomize_options has no effect with one candidate; delete it")
-    max_choices = rules.seats if table.max_choices is None else table.max_choices
-    if not 1 <= rules.seats <= len(candidates) or max_choices > len(candidates):
+    max_choices = table.max_choices
+    if max_choices is None:
+        max_choices = min(rules.seats, len(candidates))
+    if max_choices > len(candidates):
         raise InputError(
-            f"seats is {rules.seats} and max_choices is {max_choices}, expected 1 to "
-            f"{len(candidates)}, the number of candidates"
+            f"max_choices is {max_choices}, expected 1 to {len(candidates)}, the number of "
+            "candidates"
         )
     if table.min_choices == 0 and max_choices > 1 and rules.threshold is None:
         # Empty answers cannot be counted, and here the base only serves the percentages.
@@ -201,6 +203,7 @@ def _check_unstated_roles(
     if len(labels) - len(_select_options(roles, "blank_option", "abstention_options")) < 2:
         raise InputError(
             "options needs at least 2 distinct values besides blank_option and abstention_options"
+            + ("; add a none_option to a single candidate" if is_choice else "")
         )
     unstated_labels = [label for index, label in enumerate(labels) if index not in roles]
     # A motion has an option against it, so the only candidate needs no statement.

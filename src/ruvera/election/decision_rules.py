@@ -9,6 +9,8 @@ import msgspec
 from ruvera.errors import InputError
 
 MAX_DENOMINATOR = 10**18
+# Seats beyond the number of candidates stay vacant.
+MAX_SEAT_COUNT = 1000
 HALF = Fraction(1, 2)
 
 
@@ -46,6 +48,8 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
                     f"{name} is {numerator}/{denominator}, expected over 0 and up to 1, in lowest "
                     f"terms, with a denominator of at most {MAX_DENOMINATOR}"
                 )
+        if not 1 <= self.seats <= MAX_SEAT_COUNT:
+            raise InputError(f"seats is {self.seats}, expected 1 to {MAX_SEAT_COUNT}")
         if self.is_strict and self.threshold in (None, 1):
             raise InputError("is_strict needs a required_fraction below 1")
         if self.is_motion and (

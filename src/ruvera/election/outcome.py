@@ -1,8 +1,7 @@
 """Applies one question's quorum, majority and tie rules to its counts.
 
-Candidates with the required count are ranked by their votes. "None of the above" competes for every
-seat, so a candidate with fewer votes wins none. Options that share the rank of the last seat, and
-that do not all fit, are reported as tied.
+Candidates with the required count, and with more votes than "None of the above", are ranked by
+their votes. Those who share the rank of the last seat, and who do not all fit, are tied.
 """
 
 from collections.abc import Sequence
@@ -69,14 +68,24 @@ class QuestionResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def decide_question(
-    question: Question, counts: Sequence[int], ballot_count: int, member_count: int
+    question: Question,
+    counts: Sequence[int],
+    ballot_count: int,
+    member_count: int,
+    *,
+    has_version_4_rules: bool = False,
 ) -> QuestionResult:
-    """Return the result of `question`, whose options have `counts` on `ballot_count` ballots."""
+    """Return the result of `question`, whose options have `counts` on `ballot_count` ballots.
+
+    With `has_version_4_rules`, `none_option` competes for every seat, and so can be tied.
+    """
     verify_counts(question, counts, ballot_count)
     rules = question.rules
     base_count = _count_base(question, counts, ballot_count, member_count)
-    decide = _decide_motion if rules.is_motion else _decide_choice
-    figure, outcome = decide(question, counts, base_count)
+    if rules.is_motion:
+        figure, outcome = _decide_motion(question, counts, base_count)
+    else:
+        figure, outcome = _decide_choice(question, counts, base_count, has_version_4_rules)
     quorum = rules.compute_quorum(member_count)
     if ballot_count < quorum:
         summary = f"No decision: the turnout of {ballot_count:,} is below the quorum of {quorum:,}."
@@ -145,13 +154,16 @@ def _decide_motion(
 
 
 def _decide_choice(
-    question: Question, counts: Sequence[int], base_count: int
+    question: Question, counts: Sequence[int], base_count: int, has_version_4_rules: bool
 ) -> tuple[DecidingFigure, ElectionOutcome]:
     rules = question.rules
     required_count = rules.compute_required_count(base_count)
     options = [option for option in range(len(counts)) if option not in rules.abstention_options]
+    min_count = required_count
+    if rules.none_option is not None and not has_version_4_rules:
+        min_count = max(min_count, counts[rules.none_option] + 1)
     winners, tied_options = _fill_seats(
-        rules, {option: counts[option] for option in options if counts[option] >= required_count}
+        rules, {option: counts[option] for option in options if counts[option] >= min_count}
     )
     highest_count = max(counts[option] for option in options)
     leaders = tuple(option for option in options if counts[option] == highest_count)

@@ -76,6 +76,11 @@ class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return self.min_choices == self.max_choices == 1
 
     @property
+    def candidate_count(self) -> int:
+        """The number of options that are neither blank nor `none_option`."""
+        return len(self.options) - len(self.rules.non_candidate_options)
+
+    @property
     def slot_count(self) -> int:
         """One for each option. Option 0 of a single choice is the answer that sets no slot."""
         return len(self.options) - self.is_single_choice
@@ -124,11 +129,8 @@ class Question(Wording, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 f"abstention_options, none_option and motion_option are {role_options}, expected "
                 "distinct option indexes"
             )
-        candidate_count = len(self.options) - len(rules.non_candidate_options)
-        if not 1 <= rules.seats <= candidate_count:
-            raise InputError(
-                f"seats is {rules.seats}, expected 1 to {candidate_count}, the number of candidates"
-            )
+        if not self.candidate_count:
+            raise InputError("abstention_options and none_option leave no candidate")
         # With several choices on a ballot, the counts alone must still give the number of blanks.
         if self.max_choices > 1 and not set(role_options) <= set(self.exclusive_options):
             raise InputError("abstention_options and none_option must be in exclusive_options")

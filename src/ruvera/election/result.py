@@ -66,7 +66,13 @@ def build_result(manifest: Manifest, tally: Tally, member_count: int) -> Electio
             f"expected {len(manifest.questions)}"
         )
     results = tuple(
-        decide_question(question, counts, tally.ballot_count, member_count)
+        decide_question(
+            question,
+            counts,
+            tally.ballot_count,
+            member_count,
+            has_version_4_rules=manifest.has_version_4_rules,
+        )
         for question, counts in zip(manifest.questions, tally.counts, strict=True)
     )
     flat_fields = msgspec.structs.asdict(*results) if len(results) == 1 else {}

@@ -31,6 +31,9 @@ def describe_majority(question: Question) -> str:
         clauses = [f"{question.options[rules.motion_option]!r} needs {describe_threshold(rules)}"]
     else:
         clauses = [f"the most votes win {format_count(rules.seats, 'seat')}"]
+        if rules.seats > question.candidate_count:
+            candidates = format_count(question.candidate_count, "candidate")
+            clauses.append(f"with {candidates}, the other seats stay vacant")
         if rules.threshold is not None:
             clauses.append(f"a winner needs {describe_threshold(rules)}")
         if rules.none_option is not None:
