@@ -15,7 +15,8 @@ import pytest
 
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.mail.delivery_log import DeliveryLog
-from ruvera.admin.mail.message import SAMPLE_CODE, encode_address
+from ruvera.admin.mail.message import SAMPLE_CODE
+from ruvera.admin.mail.settings import encode_address
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import format_link, read_voter_index
 from ruvera.election.decision_entries import ElectionCancelled
@@ -54,8 +55,11 @@ def write_settings(server, **settings):
         "messages_per_second": 10_000,
         "retry_delays_s": [0, 0],
     }
-    lines = (f"{key} = {json.dumps(value)}\n" for key, value in (defaults | settings).items())
-    Path("mail.toml").write_text("".join(lines))
+    lines = (
+        f"{key} = {json.dumps(value, ensure_ascii=False)}\n"
+        for key, value in (defaults | settings).items()
+    )
+    Path("mail.toml").write_text("".join(lines), encoding="utf-8")
 
 
 def read_letters(name="invitation", suffix="letters"):
@@ -437,6 +441,9 @@ def test_language_of_each_member(create_election, server):
         ("For {name}", "{link}", "subject has the placeholder {name}"),
         ("Vote", "{link} {nmae}", "body has the placeholder {nmae}"),
         ("Vote", "{name}: {link}", "body needs {link} or {code}"),
+        ("Vote", "{{link}}", "body has a doubled or unmatched brace"),
+        ("Vote", "{link} {name", "body has a doubled or unmatched brace"),
+        ("{{title}}", "{link}", "subject has a doubled or unmatched brace"),
     ],
 )
 def test_invalid_template_is_refused(election, server, subject, body, expected_error):

@@ -27,6 +27,9 @@ class SmtpServer:
         self.rcpt_replies, self.data_replies = defaultdict(list), defaultdict(list)
         self.on_message = None
         self.max_connection_count = 64
+        self.ehlo_replies = []
+        # The command MAIL, RCPT or DATA, the number of accepted messages, and the later replies.
+        self.session_limit = (None, 0, None)
         self._protocols = set()
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         self.authority.issue_cert(name).configure_cert(context)
@@ -75,17 +78,35 @@ class SmtpServer:
         self._protocols = {item for item in self._protocols if item.transport} - {server}
         if len(self._protocols) >= self.max_connection_count:
             return ["421 Too many connections"]
+        if self.ehlo_replies:
+            return [self.ehlo_replies.pop(0)]
         self._protocols.add(server)
         session.host_name = hostname
         return replies
 
-    async def handle_RCPT(self, server, _session, envelope, address, _options):
+    def _get_limit_reply(self, command, session):
+        limited_command, message_count, reply = self.session_limit
+        is_exhausted = getattr(session, "message_count", 0) >= message_count
+        return reply if command == limited_command and is_exhausted else None
+
+    async def handle_MAIL(self, _server, session, envelope, address, options):
+        if reply := self._get_limit_reply("MAIL", session):
+            return reply
+        envelope.mail_from, envelope.mail_options = address, options
+        return "250 OK"
+
+    async def handle_RCPT(self, server, session, envelope, address, _options):
+        if reply := self._get_limit_reply("RCPT", session):
+            return reply
         if self.rcpt_replies[address]:
             return _apply_reply(server, self.rcpt_replies[address].pop(0))
         envelope.rcpt_tos.append(address)
         return "250 OK"
 
-    async def handle_DATA(self, server, _session, envelope):
+    async def handle_DATA(self, server, session, envelope):
+        if reply := self._get_limit_reply("DATA", session):
+            return reply
+        session.message_count = getattr(session, "message_count", 0) + 1
         [address] = envelope.rcpt_tos
         reply = self.data_replies[address].pop(0) if self.data_replies[address] else "250 OK"
         if reply in ("250 OK", ACCEPT_AND_DISCONNECT):

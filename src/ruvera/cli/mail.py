@@ -19,9 +19,9 @@ from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import open_delivery_log
 from ruvera.admin.mail.ledger_view import CancelledLedgerView, LedgerView
 from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState, get_mailing_name
-from ruvera.admin.mail.message import SAMPLE_CODE, MessageComposer, MessageText, encode_address
+from ruvera.admin.mail.message import SAMPLE_CODE, MessageComposer, MessageText
 from ruvera.admin.mail.sender import MailSender
-from ruvera.admin.mail.settings import MailSettings, load_mail_settings
+from ruvera.admin.mail.settings import MailSettings, encode_address, load_mail_settings
 from ruvera.admin.mail.smtp import SmtpConnection, create_tls_context
 from ruvera.admin.mail.template import BUILT_IN_DIRECTORY, MessageKind
 from ruvera.cli.checkpoint_file import detect_rollback

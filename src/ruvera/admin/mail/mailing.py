@@ -15,7 +15,7 @@ from ruvera.admin.csv_output import escape_cell, format_rows, iterate_part_paths
 from ruvera.admin.helpdesk import CodeStatus
 from ruvera.admin.mail.delivery_log import DeliveryLog, GrantId
 from ruvera.admin.mail.ledger_view import LedgerView
-from ruvera.admin.mail.message import encode_address
+from ruvera.admin.mail.settings import encode_address
 from ruvera.admin.mail.template import MessageKind
 from ruvera.admin.new_member import find_unknown_reissues
 from ruvera.admin.row_warnings import MAX_LISTED_ROWS

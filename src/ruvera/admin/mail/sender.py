@@ -12,11 +12,11 @@ from collections.abc import Callable, Collection, Iterator
 from typing import Protocol
 
 from ruvera.admin.codes_file import CodeRow
-from ruvera.admin.helpdesk import CodeStatus
+from ruvera.admin.helpdesk import CodeStatus, NonVoterFilter
 from ruvera.admin.mail.delivery_log import Delivery
 from ruvera.admin.mail.mailing import Mailing, MailingReport, RecipientState
-from ruvera.admin.mail.message import MessageComposer, encode_address
-from ruvera.admin.mail.settings import MailSettings
+from ruvera.admin.mail.message import MessageComposer
+from ruvera.admin.mail.settings import MailSettings, encode_address
 from ruvera.admin.mail.smtp import SmtpConnection, SmtpUnavailableError
 from ruvera.client.api import ApiClient
 from ruvera.errors import InvariantError, RuveraError
@@ -99,7 +99,7 @@ class MailSender:
                 if self._failure is not None:
                     break
                 if (state := self._mailing.get_state(row)) in states:
-                    await self._send_row(api, connection, row, state)
+                    await self._send_row(api, connection, row, state, self._mailing.view.non_voters)
                 elif row_count % _SKIPPED_ROWS_PER_YIELD == 0:
                     await asyncio.sleep(0)
         except SmtpUnavailableError as error:
@@ -117,8 +117,10 @@ class MailSender:
         connection: SmtpConnection,
         row: CodeRow,
         state: RecipientState | CodeStatus | None,
+        non_voters: NonVoterFilter,
     ) -> None:
-        mailing, non_voters = self._mailing, self._mailing.view.non_voters
+        """Send `row` if it still has the `state` that it had according to `non_voters`."""
+        mailing = self._mailing
         await self._wait_for_rate_limit()
         await connection.ensure_connected()
         # This follows every wait, during which the code may have been withdrawn.
@@ -135,7 +137,10 @@ class MailSender:
         refusal = await connection.send_message(address, data)
         if refusal is not None and not refusal.is_permanent:
             self.deferral_reason = refusal.reason
-            if state is RecipientState.REJECTED:
+            if refusal.needs_new_session:
+                # The first message of a session never needs another, so this recurs once.
+                await self._send_row(api, connection, row, state, non_voters)
+            elif state is RecipientState.REJECTED:
                 await mailing.deliveries.delete_delivery(grant_id)
             return
         rejection = None if refusal is None else refusal.reason

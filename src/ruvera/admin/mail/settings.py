@@ -5,6 +5,7 @@ from email.utils import unquote
 from pathlib import Path
 from typing import Annotated, Literal
 
+import idna
 import msgspec
 from msgspec import Meta
 
@@ -14,6 +15,8 @@ from ruvera.admin.toml_file import load_toml
 from ruvera.errors import InputError
 
 _IMPLICIT_TLS_PORT = 465
+# Quoted or encoded, and with the longest address, such a name fits a line of 998 bytes.
+_MAX_DISPLAY_NAME_BYTES = 350
 _MAILBOX_PATTERN = re.compile(r"[^<>]*<[^<>]+>|[^<>,]+")
 _EXAMPLE_VALUES = {
     "sender": '"Example Federation <vote@example.org>"',
@@ -77,16 +80,37 @@ def load_mail_settings(path: Path) -> MailSettings:
     )
 
 
+def encode_address(text: str) -> str | None:
+    """Return the address `text` with an ASCII domain, or None if it is not exactly one address."""
+    # Some programs decode "=?" as the start of an RFC 2047 word, even inside an address.
+    if not is_email_address(text) or "=?" in text:
+        return None
+    local_part, _, domain = text.rpartition("@")
+    if domain.isascii():
+        return text
+    try:
+        # The standard library's codec maps "ß" to "ss", which is another domain.
+        return f"{local_part}@{idna.encode(domain, uts46=True).decode()}"
+    except idna.IDNAError:
+        return None
+
+
 def parse_mailbox(key: str, text: str) -> tuple[str, str]:
-    """Return the display name and the address in `text`, the value of the setting `key`."""
-    name, _, address = text.strip().removesuffix(">").rpartition("<")
+    """Return the display name and the ASCII address in `text`, the value of the setting `key`."""
+    name, _, address_text = text.strip().removesuffix(">").rpartition("<")
+    address = encode_address(address_text)
     if not (
         text.isprintable()
         and _MAILBOX_PATTERN.fullmatch(text.strip())
+        and address
         and address.isascii()
-        and is_email_address(address)
     ):
         raise InputError(
-            f"{key} is {text!r}, expected one ASCII address, such as {_EXAMPLE_VALUES['sender']}"
+            f"{key} is {text!r}, expected one ASCII address, such as {_EXAMPLE_VALUES['sender']}; "
+            "only its domain may have other letters"
+        )
+    if (size := len(name.encode())) > _MAX_DISPLAY_NAME_BYTES:
+        raise InputError(
+            f"the name in {key} has {size} bytes, expected at most {_MAX_DISPLAY_NAME_BYTES}"
         )
     return unquote(name.strip()), address
