@@ -11,3 +11,11 @@
 - **No fix.** If the only condition is an empty cell, `2,Berg, Eva` under `member_id,name,removed by` equals a valid row byte for byte. The summary lists `Eva` as not eligible.
 - **Tests.** `test_header_is_the_first_record_that_is_no_data` and the three on shifted rows in `tests/admin/test_roll_commands.py`, of which one is expected to fail.
 - **Cost.** A valid list whose rows only look shifted needs `--keep shifted`, and a sparse last column needs a name.
+
+## In 0.7.0
+
+- **Fix.** The cells lose one difference that the line has: a comma inside a value is followed by a space. Under `--pad-short-rows`, or with a surplus empty cell, a row in which only some separators have a space is doubtful as `separator`.
+  That covers `2,Berg, Eva` in both remaining cases.
+- **No fix is possible** for `2,Berg,Eva` under `member_id,name,note`: it is, byte for byte, the valid row of a member Berg with the note Eva.
+- **Test.** `test_unquoted_comma_that_the_cell_count_hides_is_doubtful` in `tests/admin/test_roll_commands.py`.
+- **Cost.** In those two kinds of file, a stray space after a separator needs `--keep separator`.

@@ -10,3 +10,4 @@
 | `tests/independent/result_checks.py`: `decide_question` | It has the rule of version 5, which is the only one that servers run. | K744 |
 | `test_election_file.py`: the case `seats = 4` | That file is now valid. The refusals of `max_choices = 4` and `seats = 1001` replace it. | K745 |
 | `test_mail.py`: `write_settings`; `tests/support/smtp_server.py` | The settings are written as UTF-8. The server can also limit a session and defer `EHLO`. | K741, K743 |
+| `test_mail.py`, `test_postal_commands.py`: fixtures and helpers | Moved to `conftest.py`, `mail_support.py` and `postal_support.py`. | Several modules use them |

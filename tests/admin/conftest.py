@@ -1,3 +1,4 @@
+import csv
 import re
 import shlex
 import shutil
@@ -7,7 +8,9 @@ import pytest
 from click.testing import CliRunner
 
 from ruvera.cli.main import main
+from tests.admin.mail_support import PAGE_URL, get_address, write_settings
 from tests.admin.scripted_election import ScriptedElection
+from tests.support.smtp_server import SmtpServer
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
@@ -37,3 +40,38 @@ def run_command(tmp_path, monkeypatch):
 def election(run_command, monkeypatch):
     """Return a running election of the example members A1 to A12."""
     return ScriptedElection(run_command, monkeypatch)
+
+
+@pytest.fixture
+def start_server(run_command):
+    servers = []
+
+    def start_new_server(**options):
+        servers.append(SmtpServer(**options))
+        write_settings(servers[-1])
+        return servers[-1]
+
+    yield start_new_server
+    for server in servers:
+        server.stop_server()
+
+
+@pytest.fixture
+def server(start_server):
+    return start_server()
+
+
+@pytest.fixture
+def create_election(run_command, monkeypatch):
+    """Return a function that starts an election of M0, M1 and so on. `rows` replaces some."""
+
+    def create_new_election(member_count=12, rows=None):
+        with open("members.csv", "w", newline="") as stream:
+            writer = csv.writer(stream)
+            writer.writerow(["member_id", "name", "email", "language"])
+            for number in range(member_count):
+                cells = (rows or {}).get(number, [f"Name {number}", get_address(number), ""])
+                writer.writerow([f"M{number}", *cells])
+        return ScriptedElection(run_command, monkeypatch, f"--page-url {PAGE_URL} --eligible all")
+
+    return create_new_election

@@ -2,7 +2,6 @@
 
 import asyncio
 import csv
-import json
 import os
 import signal
 import threading
@@ -20,7 +19,16 @@ from ruvera.admin.mail.settings import encode_address
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import format_link, read_voter_index
 from ruvera.election.decision_entries import ElectionCancelled
-from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
+from tests.admin.mail_support import (
+    INVITE,
+    PAGE_URL,
+    TEST,
+    get_address,
+    list_addresses,
+    read_letters,
+    write_settings,
+)
+from tests.admin.scripted_election import FIRST, SECOND
 from tests.end_to_end.commands import wait_until
 from tests.support.amendments import sign_next_amendment
 from tests.support.decisions import REASON, create_approvals, create_request
@@ -29,83 +37,11 @@ from tests.support.smtp_server import (
     DISCONNECT,
     PASSWORD,
     USERNAME,
-    SmtpServer,
 )
-
-PAGE_URL = "https://vote.example.org/"
-INVITE = "mail send invitation --yes"
-TEST = "mail test invitation --to officer@example.org"
-
-
-def get_address(number):
-    return f"m{number}@example.org"
-
-
-def list_addresses(numbers):
-    return sorted(map(get_address, numbers))
-
-
-def write_settings(server, **settings):
-    server.authority.cert_pem.write_to_path("ca.pem")
-    defaults = {
-        "sender": "Fédération, Inc. <vote@example.org>",
-        "host": "127.0.0.1",
-        "port": server.port,
-        "ca_file": "ca.pem",
-        "messages_per_second": 10_000,
-        "retry_delays_s": [0, 0],
-    }
-    lines = (
-        f"{key} = {json.dumps(value, ensure_ascii=False)}\n"
-        for key, value in (defaults | settings).items()
-    )
-    Path("mail.toml").write_text("".join(lines), encoding="utf-8")
-
-
-def read_letters(name="invitation", suffix="letters"):
-    [path] = Path(FIRST).glob(f"mail-*/{name}-{suffix}.csv")
-    assert path.stat().st_mode & 0o077 == 0
-    with path.open(encoding="utf-8-sig", newline="") as stream:
-        return {row["member_id"]: row for row in csv.DictReader(stream)}
 
 
 def get_body(server, number):
     return server.list_messages(get_address(number))[-1].get_content()
-
-
-@pytest.fixture
-def start_server(run_command):
-    servers = []
-
-    def start_new_server(**options):
-        servers.append(SmtpServer(**options))
-        write_settings(servers[-1])
-        return servers[-1]
-
-    yield start_new_server
-    for server in servers:
-        server.stop_server()
-
-
-@pytest.fixture
-def server(start_server):
-    return start_server()
-
-
-@pytest.fixture
-def create_election(run_command, monkeypatch):
-    """Return a function that starts an election of M0, M1 and so on. `rows` replaces some."""
-
-    def create_new_election(member_count=12, rows=None):
-        with open("members.csv", "w", newline="") as stream:
-            writer = csv.writer(stream)
-            writer.writerow(["member_id", "name", "email", "language"])
-            for number in range(member_count):
-                cells = (rows or {}).get(number, [f"Name {number}", get_address(number), ""])
-                writer.writerow([f"M{number}", *cells])
-        return ScriptedElection(run_command, monkeypatch, f"--page-url {PAGE_URL} --eligible all")
-
-    return create_new_election
 
 
 @pytest.fixture

@@ -16,9 +16,7 @@ from ruvera.admin.mail.settings import MailSettings, load_mail_settings
 from ruvera.admin.mail.smtp import create_tls_context
 from ruvera.admin.mail.template import BUILT_IN_DIRECTORY, MessageKind
 from ruvera.election.question import Wording
-from tests.admin import test_mail
-from tests.admin.scripted_election import FIRST, ScriptedElection
-from tests.admin.test_mail import (
+from tests.admin.mail_support import (
     INVITE,
     PAGE_URL,
     TEST,
@@ -27,13 +25,16 @@ from tests.admin.test_mail import (
     read_letters,
     write_settings,
 )
-
-create_election, election = test_mail.create_election, test_mail.election
-server, start_server = test_mail.server, test_mail.start_server
+from tests.admin.scripted_election import FIRST, ScriptedElection
 
 PREVIEW = "mail preview invitation"
 ASCII_WORDS = ["budget", "Inc.,", '"the"', "(2030)", "a;b:", "O'Neil", "@", "a_b", "\\", "x" * 70]
 OTHER_WORDS = ["écoulé", "présenté", "à", "für", "größere", "総会", "Общее", "🗳", "ש", "–"]  # noqa: RUF001
+
+
+@pytest.fixture
+def election(create_election):
+    return create_election()
 
 
 def generate_text(rng, max_word_count, extra_words=()):

@@ -18,10 +18,9 @@ from random import Random
 import pytest
 
 from ruvera.election.credentials import read_voter_index
+from tests.admin.mail_support import PAGE_URL, write_settings
+from tests.admin.postal_support import write_totals
 from tests.admin.scripted_election import FIRST, SECOND, KilledError, ScriptedElection
-from tests.admin.test_mail import PAGE_URL, write_settings
-from tests.admin.test_postal_commands import write_totals
-from tests.support.smtp_server import SmtpServer
 
 SEEDS = range(*map(int, os.environ.get("RUVERA_OFFICER_SEEDS", "0-16").split("-")))
 STEP_COUNT = 40
@@ -304,10 +303,9 @@ class PostalModel(Model):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_each_member_has_one_way_to_vote_and_is_sent_it_or_named(
-    run_command, monkeypatch, request, seed
+    run_command, monkeypatch, server, seed
 ):
-    rng, server = Random(seed), SmtpServer()
-    request.addfinalizer(server.stop_server)
+    rng = Random(seed)
     model = PostalModel(run_command, monkeypatch, rng, server)
     actions = [model.amend_member, model.reissue_code, model.mark_members, model.send_mail]
     for action in rng.choices(actions, [2, 4, 3, 2], k=STEP_COUNT // 2):

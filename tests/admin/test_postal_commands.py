@@ -10,20 +10,12 @@ from ruvera.admin.paper_totals import format_totals_template, load_paper_totals
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.election.credentials import read_voter_index
 from ruvera.errors import InputError
+from tests.admin.postal_support import mark_members, write_totals
 from tests.admin.scripted_election import FIRST, SECOND, ScriptedElection
 from tests.support.amendments import append_amendment
 from tests.support.decisions import create_paper_entry
 from tests.support.elections import create_test_election
 from tests.support.questions import BOUNDED, build_question
-
-
-def mark_members(
-    election, member_ids, expected_exit_code=0, header="member_id", arguments="", **options
-):
-    Path("postal.csv").write_text("\n".join([header, *member_ids]))
-    Path("online.csv").unlink(missing_ok=True)
-    command = f"postal mark postal.csv --output online.csv {arguments}"
-    return election.run_command(command, expected_exit_code, **options)
 
 
 def get_voter_indexes(election, member_ids):
@@ -115,12 +107,6 @@ def test_mark_of_a_lost_addition_is_not_restored_for_another_member(election):
 def start_election(run_command, monkeypatch, member_ids):
     Path("members.csv").write_text("\n".join(["member_id", *member_ids]))
     return ScriptedElection(run_command, monkeypatch)
-
-
-def write_totals(election, counts):
-    labels = election.log.manifest.questions[0].options
-    lines = [f'"{label}" = {count}' for label, count in zip(labels, counts, strict=True)]
-    Path("totals.toml").write_text("\n".join([f"ballots = {sum(counts)}", "[question.1]", *lines]))
 
 
 @pytest.mark.parametrize(

@@ -1,4 +1,5 @@
 import csv
+import re
 import signal
 from pathlib import Path
 
@@ -402,6 +403,27 @@ def test_member_with_a_cell_that_names_the_id_is_no_second_header(run_command):
 def test_shifted_row_does_not_change_who_is_eligible(run_command, row):
     write_members(f"member_id,name,door,status,note\n1,Ann,,\n2,{row}\n3,Cy,,left\n4,Di,,active\n")
     assert "line 2: 4 cells" in run_command(f"{IMPORT_COMMAND} --eligible status!=left", 1).stderr
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [
+        (["1,Ann", "2,Berg, Eva", "3,Cy,Bo"], "--pad-short-rows --eligible note="),
+        (["1,Ann", "2,Berg, Eva"], "--pad-short-rows --eligible all"),
+        (["1,Lund, Ann,", "2,Berg, Eva,"], "--eligible all"),
+    ],
+)
+def test_unquoted_comma_that_the_cell_count_hides_is_doubtful(run_command, rows, options):
+    write_members("\n".join(["member_id,name,note", *rows]))
+    assert "line 3: [separator]" in run_command(f"roll check members.csv {options}", 1).stderr
+    quoted_rows = (re.sub(r"(\w+, \w+)", r'"\1"', row) for row in rows)
+    write_members("\n".join(["member_id,name,note", *quoted_rows]))
+    assert run_command(f"roll check members.csv {options}").stdout.startswith("2 members")
+
+
+def test_space_after_every_separator_is_not_doubtful(run_command):
+    write_members('member_id, name, note\n1, Ann, x,\n2, "Berg, Eva", y,\n')
+    assert run_command("roll check members.csv --eligible all").stdout.startswith("2 members")
 
 
 def test_omitted_last_cells_are_padded_on_request(run_command):

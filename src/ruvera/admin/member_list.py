@@ -114,7 +114,11 @@ class MemberList:
     def parse_lines(self, lines: Iterator[str], process_count: int, keeps_decimals: bool) -> None:
         """Add the rows below the header, or raise an InputError that lists the faulty lines."""
         parser = RowParser(
-            self.columns, self._create_filter(), self._identity_rule, keeps_decimals=keeps_decimals
+            self.columns,
+            self._create_filter(),
+            self._identity_rule,
+            keeps_decimals=keeps_decimals,
+            pads_short_rows=self.options.pads_short_rows,
         )
         self._add_batch(parser.parse_leading_lines(self.options.is_known_member))
         tasks = split_into_batches(self._read_rows(lines), KEYS_PER_TASK)
@@ -137,13 +141,16 @@ class MemberList:
         return EligibilityFilter(statements, self.columns.other_names, date_format)
 
     def _read_rows(self, lines: Iterator[str]) -> Iterator[RawRow]:
-        header = self.columns.header
-        reader = csv.reader(lines, delimiter=header.delimiter, skipinitialspace=True, strict=True)
+        header, last_line = self.columns.header, ""
+        remembered_lines = (last_line := line for line in lines)
+        reader = csv.reader(
+            remembered_lines, delimiter=header.delimiter, skipinitialspace=True, strict=True
+        )
         line_number = header.line_number + 1
         try:
             for cells in reader:
                 last_line_number = header.line_number + reader.line_num
-                yield line_number, last_line_number, cells
+                yield line_number, last_line_number, cells, last_line
                 line_number = last_line_number + 1
         except csv.Error as error:
             self._errors[line_number] = f"check the quotation marks ({error})"

@@ -25,8 +25,8 @@ from ruvera.errors import InputError
 from ruvera.serialization import encode
 from ruvera.text.csv_input import split_at_delimiters
 
-# The first line number, the last line number and the cells of a row.
-RawRow = tuple[int, int, list[str]]
+# The first line number, the last line number, the cells and the last line of a row.
+RawRow = tuple[int, int, list[str], str]
 NO_ADDRESS_NOTE = "members without an email address"
 
 # A spreadsheet or a data frame saves the ID 1001 as 1001.0, 1001,00, 1,001 or 1'001.00. Registers
@@ -93,6 +93,7 @@ class RowParser:
         identity_rule: IdentityRule,
         *,
         keeps_decimals: bool,
+        pads_short_rows: bool,
     ) -> None:
         self._columns = columns
         self._header = columns.header
@@ -100,15 +101,16 @@ class RowParser:
         self._eligibility = eligibility
         self._identity_rule = identity_rule
         self._keeps_decimals = keeps_decimals
+        self._pads_short_rows = pads_short_rows
 
     def parse_batch(self, rows: list[RawRow]) -> RowBatch:
         """Return the results of `rows`, with sorted keys. Raise DecimalIdError."""
         batch = RowBatch(deepcopy(self._eligibility))
-        for line_number, last_line_number, cells in rows:
+        for row in rows:
             try:
-                self._parse_row(batch, line_number, last_line_number, cells)
+                self._parse_row(batch, *row)
             except InputError as error:
-                batch.errors.append((line_number, str(error)))
+                batch.errors.append((row[0], str(error)))
         batch.id_keys.sort()
         batch.address_keys.sort()
         return batch
@@ -133,7 +135,7 @@ class RowParser:
         return batch
 
     def _parse_row(
-        self, batch: RowBatch, line_number: int, last_line_number: int, cells: list[str]
+        self, batch: RowBatch, line_number: int, last_line_number: int, cells: list[str], line: str
     ) -> None:
         header, notes = self._header, batch.lines_by_note
         if not "".join(cells).strip():
@@ -170,6 +172,14 @@ class RowParser:
             description += " into one member; remove stray ones"
             # An ineligible row is still reported, because the merged rows may be eligible.
             warnings.append(RowWarning("quotes", description, is_certain=not is_eligible))
+        # Only in these cases does the number of cells not reveal a surplus separator.
+        may_be_shifted = self._pads_short_rows or len(cells) > len(header.columns)
+        if may_be_shifted and last_line_number == line_number and self._has_split_value(line):
+            description = (
+                f"only some {header.delimiter!r} are followed by a space; if one is part of a "
+                "value, put quotation marks around that value"
+            )
+            warnings.append(RowWarning("separator", description, is_certain=not is_eligible))
         if not is_eligible:
             if warnings:
                 self._add_row(batch, line_number, MemberRow(member, other_cells), warnings)
@@ -220,6 +230,15 @@ class RowParser:
             description += f"; separate cells with {header.delimiter!r}"
             return RowWarning("no-id", description, is_certain=True)
         return None
+
+    def _has_split_value(self, line: str) -> bool:
+        """Return whether `line` has a separator as in "Berg, Eva", unlike its other separators."""
+        delimiter = self._header.delimiter
+        if f"{delimiter} " not in line:
+            return False
+        cells = next(csv.reader([line], delimiter=delimiter))[1:]
+        is_spaced = [cell.startswith(" ") for cell in cells if cell.strip()]
+        return any(is_spaced) and not all(is_spaced)
 
     def _has_merged_rows(self, cells: list[str]) -> bool:
         """Distinguish rows between two stray quotation marks from a postal address in lines."""

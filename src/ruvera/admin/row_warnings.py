@@ -24,6 +24,7 @@ _KINDS = (
     "email",
     "header",
     "above-header",
+    "separator",
 )
 _DECISIONS = {"keep": True, "skip": False}
 _LINE_LIST_PATTERN = re.compile(r"[0-9]{1,10}(, ?[0-9]{1,10})*")

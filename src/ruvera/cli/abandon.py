@@ -9,7 +9,7 @@ import click
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import get_election_directory, manifest_option
-from ruvera.cli.officer_support import officer_key_option
+from ruvera.cli.officer_support import officer_key_option, require_no_rollback
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.client.abandonment import fetch_abandonment_status, send_abandonment_consent
 from ruvera.election.manifest import Manifest
@@ -47,6 +47,7 @@ def consent_as_officer(
     """Send the officer's consent to the running servers."""
     key_path = officer_key_path or get_default_key_path(get_election_directory())
     officer_key = load_officer_key(key_path, manifest)
+    require_no_rollback(manifest, "deposits can be abandoned")
     status = query_api(manifest, None, fetch_abandonment_status)
     if not status.is_close_blocked:
         raise InputError(

@@ -9,7 +9,6 @@ from pathlib import Path
 import click
 
 from ruvera.admin.amending import Amender
-from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.amendment_session import AmendmentSession
 from ruvera.admin.codes_file import FIXED_COLUMNS, CodeRow, CodesFile
 from ruvera.admin.helpdesk import find_amended_members
@@ -202,8 +201,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         click.echo("No recovery awaits the officer.")
         return
     session = create_session(manifest, officer_key_path)
-    if detect_rollback(manifest):
-        raise RuveraError("voting can resume only after the operators' recovery")
+    officer_support.require_no_rollback(manifest, "voting can resume")
     with session.open_step():
         recovery_digest = session.recovery.digest
     if recovery_digest is None:
@@ -239,7 +237,7 @@ def list_amendments(manifest: Manifest, codes: CodesFile | None, record_path: Pa
     if is_archived(manifest):
         losses = read_lost_amendments(get_election_directory().resolve().parent, manifest)
     else:
-        losses = _open_history(manifest).read_document().lost
+        losses = officer_support.open_history(manifest).read_document().lost
     member_ids = find_amended_members(codes, log, losses) if codes else {}
     for amendment in log.entries:
         _print_entry(amendment, _describe_change(manifest, amendment, member_ids.get(amendment)))
@@ -278,14 +276,10 @@ def _validate_email(email: str) -> None:
 def create_session(manifest: Manifest, key_path: Path | None) -> AmendmentSession:
     """Return the session of the running command, which prints what it restores or waits for."""
     key = load_officer_key(key_path or get_default_key_path(get_election_directory()), manifest)
-    history, observer = _open_history(manifest), _PrintingObserver(manifest)
+    history, observer = officer_support.open_history(manifest), _PrintingObserver(manifest)
     # Last, so that no extension waits for it, and the stored checkpoint covers the amendments.
     click.get_current_context().call_on_close(lambda: detect_rollback(manifest))
     return AmendmentSession(manifest, key, history, MEMBER_TIMEOUT_S, observer)
-
-
-def _open_history(manifest: Manifest) -> AmendmentHistory:
-    return AmendmentHistory(get_election_directory().resolve().parent, manifest)
 
 
 class _PrintingObserver:

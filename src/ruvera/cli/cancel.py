@@ -17,7 +17,7 @@ from ruvera.cli.approvals import (
     yes_option,
 )
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
-from ruvera.cli.officer_support import officer_key_option
+from ruvera.cli.officer_support import officer_key_option, require_no_rollback
 from ruvera.client.decisions import fetch_decision_status, submit_decision
 from ruvera.election.decision_entries import (
     MAX_REASON_LENGTH,
@@ -74,6 +74,7 @@ def approve_cancellation(
     manifest: Manifest, key_directories: tuple[Path, ...], is_confirmed: bool
 ) -> None:
     """As an operator, approve the officer's request. The server keeps running."""
+    require_no_rollback(manifest, "a cancellation can be approved")
     status = query_api(manifest, None, fetch_decision_status)
     if (request := status.request) is None:
         _check_is_cancellable(manifest, status)
@@ -98,6 +99,7 @@ def approve_cancellation(
 
 def _commit_request(manifest: Manifest, key_path: Path | None, reason: str) -> DecisionStatus:
     key = load_officer_key(key_path or get_default_key_path(get_election_directory()), manifest)
+    require_no_rollback(manifest, "a cancellation can be requested or withdrawn")
 
     def has_reason(status: DecisionStatus) -> bool:
         return (status.request.reason if status.request else "") == reason

@@ -8,8 +8,10 @@ import click
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import CodesFile, remove_secrets
 from ruvera.admin.helpdesk import CodeStatus, get_code_status, search_members, write_non_voters
+from ruvera.admin.mail.ledger_view import fetch_complete_amendments
 from ruvera.admin.new_member import list_unknown_additions
 from ruvera.api.officer_responses import VotedFlag
+from ruvera.cli.api_query import query_api
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory
 from ruvera.cli.election_format import (
@@ -21,7 +23,13 @@ from ruvera.cli.ledger_source import (
     query_deposit_flag,
     record_option,
 )
-from ruvera.cli.officer_support import FILE, codes_option, print_fields
+from ruvera.cli.officer_support import (
+    FILE,
+    codes_option,
+    open_history,
+    print_fields,
+    require_no_rollback,
+)
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError
 from ruvera.election.credentials import has_valid_checksum
@@ -114,8 +122,13 @@ def export_non_voters(
 ) -> None:
     """Write the members who can vote and have not, for a reminder."""
     check_private_path(output_path, get_election_directory())
-    source = _open_checked_source(manifest, record_path)
+    source = open_ledger_source(manifest, record_path)
     log = source.get_amendments()
+    if record_path is None:
+        require_no_rollback(manifest, "the non-voters are known")
+        # Like a mailing, the list must omit the members whose withdrawal a recovery has dropped.
+        history = open_history(manifest)
+        query_api(manifest, None, lambda api: fetch_complete_amendments(api, log, history))
     flags = source.get_voted_flags(log.index_count)
     interrupt_on_termination()
     paths, counts = write_non_voters(codes, log, flags, output_path, includes_codes=with_codes)

@@ -12,7 +12,6 @@ from typing import TypeVar
 import click
 import uvloop
 
-from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes import check_private_path
 from ruvera.admin.codes_file import MAIL_DIRECTORY_PREFIX, CodesFile
 from ruvera.admin.helpdesk import CodeStatus
@@ -24,9 +23,8 @@ from ruvera.admin.mail.sender import MailSender
 from ruvera.admin.mail.settings import MailSettings, encode_address, load_mail_settings
 from ruvera.admin.mail.smtp import SmtpConnection, create_tls_context
 from ruvera.admin.mail.template import BUILT_IN_DIRECTORY, MessageKind
-from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
-from ruvera.cli.officer_support import codes_option
+from ruvera.cli.officer_support import codes_option, open_history, require_no_rollback
 from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.cli.termination import run_until_terminated
 from ruvera.client.api import ApiClient
@@ -161,10 +159,9 @@ def send_messages(
     composer = MessageComposer(manifest, codes, settings)
     directory = codes.path.with_name(f"{MAIL_DIRECTORY_PREFIX}{manifest.digest.hex()[:16]}")
     check_private_path(directory, get_election_directory())
-    if detect_rollback(manifest):
-        raise RuveraError("mail can be sent only after the operators' recovery")
+    require_no_rollback(manifest, "mail can be sent")
     view_class = CancelledLedgerView if kind is MessageKind.CANCELLATION else LedgerView
-    view = view_class(manifest, codes, _open_history(manifest))
+    view = view_class(manifest, codes, open_history(manifest))
     _run_with_api(manifest, view.refresh_view)
     name = get_mailing_name(kind, round_number or 1, view)
     with open_delivery_log(directory / f"{name}.sqlite", settings.connection_count) as deliveries:
@@ -221,10 +218,6 @@ def _run_with_api(manifest: Manifest, request: Callable[[ApiClient], Awaitable[T
     return run_until_terminated(run_request(), uvloop.new_event_loop)
 
 
-def _open_history(manifest: Manifest) -> AmendmentHistory:
-    return AmendmentHistory(get_election_directory().resolve().parent, manifest)
-
-
 def _compose_sample(
     composer: MessageComposer,
     kind: MessageKind,
@@ -235,7 +228,7 @@ def _compose_sample(
 ) -> MessageText:
     row = codes.find_members([member_id])[0] if member_id else next(codes.iterate_rows())
     # A sample needs no server, so it knows only the extensions that this computer has seen.
-    amendments = _open_history(manifest).read_document().amendments
+    amendments = open_history(manifest).read_document().amendments
     closes_at_s = max([manifest.closes_at_s, *(item.closes_at_s for item in amendments)])
     language = composer.require_language(language) if language else None
     return composer.compose_text(kind, row, SAMPLE_CODE, closes_at_s, _SAMPLE_REASON, language)

@@ -30,7 +30,7 @@ from ruvera.cli.amend import create_session
 from ruvera.cli.api_query import query_api
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
 from ruvera.cli.ledger_source import open_ledger_source
-from ruvera.cli.officer_support import FILE, codes_option, officer_key_option
+from ruvera.cli.officer_support import FILE, codes_option, officer_key_option, require_no_rollback
 from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.cli.roll import add_member_list_parameters, print_reading_report
 from ruvera.client.api import ApiClient
@@ -111,6 +111,7 @@ def mark_voters(
     check_private_path(output_path, get_election_directory())
     if output_path.exists() or not output_path.parent.is_dir():
         raise InputError(f"--output {output_path} must be a new file in an existing directory")
+    require_no_rollback(manifest, "postal voters can be marked")
     session, next_print_s = create_session(manifest, officer_key_path), time.monotonic()
 
     def print_progress(member_count: int) -> None:
@@ -184,6 +185,7 @@ def check_voters(
     codes: CodesFile,
 ) -> None:
     """Before opening their envelopes, check that all members in FILE are still marked."""
+    require_no_rollback(manifest, "envelopes may be opened")
     is_final = query_api(manifest, None, fetch_decision_status).has_grace_ended
     log = open_ledger_source(manifest).get_amendments()
     voter_count = _count_paper_voters(log, members_path, read_options, expected_count, codes)
@@ -234,6 +236,7 @@ def count_paper(
         officer_key_path or get_default_key_path(get_election_directory()), manifest
     )
     tally = load_paper_totals(totals_path, manifest)
+    require_no_rollback(manifest, "paper ballots can be entered")
     status = query_api(manifest, None, fetch_decision_status)
     _check_is_awaiting_paper(status)
     if status.online_ballot_count is None:
@@ -250,6 +253,7 @@ def count_paper(
     click.echo(_EFFECTS[paper_status])
     if not is_confirmed:
         click.confirm("The totals cannot be corrected afterwards. Sign them?", abort=True)
+        require_no_rollback(manifest, "paper ballots can be entered")
     entry = paper.fill_paper_entry(
         manifest,
         query_api(manifest, None, ApiClient.get_election_key),
@@ -274,6 +278,7 @@ def count_paper(
 @approvals.yes_option
 def waive_paper(manifest: Manifest, key_directories: tuple[Path, ...], is_confirmed: bool) -> None:
     """As an operator, approve a close without the paper ballots, if the officer cannot sign."""
+    require_no_rollback(manifest, "paper ballots can be waived")
     status = query_api(manifest, None, fetch_decision_status)
     _check_is_awaiting_paper(status)
     subject = compute_waiver_subject(status.recovery_digest)

@@ -34,7 +34,10 @@ def describe_trustee_status(status: TrusteeStatus, manifest: Manifest) -> str:
     if status.is_cancelled:
         return "Complete: the election is cancelled. You may stop this with Ctrl-C."
     if status.is_complete:
-        return f"Complete: the election is closed with {ballots}. You may stop this with Ctrl-C."
+        return (
+            f"Complete: the election is closed with {ballots} cast online. You may stop this with "
+            "Ctrl-C."
+        )
     key_text = describe_key_status(status.key, manifest) if status.key else ""
     sentences = [key_text] if key_text else _describe_deposits(status)
     if not mirror.reachable_server_count:

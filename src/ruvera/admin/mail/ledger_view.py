@@ -48,7 +48,7 @@ class LedgerView:
 
     async def _fetch_view(self, api: ApiClient) -> None:
         if self.recoveries is None:
-            await self._fetch_initial_amendments(api)
+            self.recoveries = await fetch_complete_amendments(api, self.log, self._history)
         if self._flags_time_s < time.monotonic() - MAX_FLAGS_AGE_S:
             if (await fetch_decision_status(api)).cancellation_reason is not None:
                 raise RuveraError(
@@ -63,17 +63,6 @@ class LedgerView:
         self.non_voters = NonVoterFilter(self._codes, self.log, self.voted_flags)
         self._amendments_time_s = start_time_s
 
-    async def _fetch_initial_amendments(self, api: ApiClient) -> None:
-        stored_nonces = {item.nonce for item in self._history.read_document().amendments}
-        recoveries = await _fetch_recoveries(api)
-        await fetch_amendments(api, self.log)
-        if stored_nonces - {item.nonce for item in self.log.entries} - {b""}:
-            raise RuveraError(
-                f"the ledger lacks amendments of {self._history.path}, so a withdrawn code could "
-                "be sent; run `ruvera amend resume` first"
-            )
-        self.recoveries = recoveries
-
 
 class CancelledLedgerView(LedgerView):
     """The view of a cancelled election, which no later entry changes. Nobody counts as a voter."""
@@ -87,6 +76,21 @@ class CancelledLedgerView(LedgerView):
         await fetch_amendments(api, self.log)
         self.non_voters = NonVoterFilter(self._codes, self.log, b"")
         self.cancellation_reason = reason
+
+
+async def fetch_complete_amendments(
+    api: ApiClient, log: AmendmentLog, history: AmendmentHistory
+) -> tuple[PastRecovery, ...]:
+    """Fill `log`, and return the recoveries. Raise RuveraError if one may have dropped a change."""
+    stored_nonces = {item.nonce for item in history.read_document().amendments}
+    recoveries = await _fetch_recoveries(api)
+    await fetch_amendments(api, log)
+    if stored_nonces - {item.nonce for item in log.entries} - {b""}:
+        raise RuveraError(
+            f"the ledger lacks amendments of {history.path}, so a withdrawn code could be sent; "
+            "run `ruvera amend resume` first"
+        )
+    return recoveries
 
 
 async def _fetch_recoveries(api: ApiClient) -> tuple[PastRecovery, ...]:

@@ -88,8 +88,8 @@ class Template(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             for name in sorted(set(_PLACEHOLDER_PATTERN.findall(text)) - known_names):
                 if key == "body" and name in ambiguous_names:
                     raise InputError(
-                        f"body has the placeholder {{{name}}}, which is also a column of the "
-                        f"member list; write {{{MEMBER_PREFIX}{name}}} or {{{ELECTION_PREFIX}{name}}}"
+                        f"body has the placeholder {{{name}}}, which is also a member's column; "
+                        f"write {{{MEMBER_PREFIX}{name}}} or {{{ELECTION_PREFIX}{name}}}"
                     )
                 raise InputError(
                     f"{key} has the placeholder {{{name}}}, expected one of "
