@@ -10,14 +10,14 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from ruvera.server.tls import CertificateFiles
 
 
-def issue_certificate(name, issuer=None, is_authority=False):
+def issue_certificate(name, issuer=None, is_authority=False, validity_days=(-1, 60)):
     """Return a certificate for the DNS name `name` and its key. `issuer` is such a pair."""
     key, subject = (
         ec.generate_private_key(ec.SECP256R1()),
         x509.Name.from_rfc4514_string(f"CN={name}"),
     )
     issuer_name, issuer_key = (issuer[0].subject, issuer[1]) if issuer else (subject, key)
-    validity = [datetime.now(UTC) + timedelta(days) for days in (-1, 60)]
+    validity = [datetime.now(UTC) + timedelta(days) for days in validity_days]
     builder = (
         x509.CertificateBuilder(issuer_name, subject, key.public_key(), 1, *validity)
         .add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)

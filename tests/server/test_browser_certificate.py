@@ -12,6 +12,7 @@ from tests.server.certificates import issue_certificate, write_chain
 
 ROOT = issue_certificate("root.test", is_authority=True)
 INTERMEDIATE = issue_certificate("intermediate.test", ROOT, is_authority=True)
+EXPIRED = issue_certificate("expired.test", ROOT, is_authority=True, validity_days=(-9, -1))
 NAME = "server-0.tally.test"
 
 
@@ -23,6 +24,8 @@ NAME = "server-0.tally.test"
         ([issue_certificate(NAME, INTERMEDIATE)], "certificate_untrusted"),
         ([issue_certificate("server-1.tally.test", ROOT)], "certificate_wrong_name"),
         ([issue_certificate(NAME, INTERMEDIATE), INTERMEDIATE], None),
+        ([issue_certificate(NAME, EXPIRED), EXPIRED], "certificate_expired"),
+        ([issue_certificate(NAME, INTERMEDIATE), INTERMEDIATE, EXPIRED], None),
         ([issue_certificate("*.tally.test", ROOT)], None),
     ],
 )

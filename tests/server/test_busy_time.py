@@ -35,3 +35,12 @@ def test_busy_time_of_the_real_thread_covers_its_cpu_time():
     while time.thread_time() < end_thread_time_s:
         pass
     assert meter.measure_busy_time_s() - start_s > 0.08
+
+
+def test_kernel_without_scheduler_statistics_gives_the_run_time(monkeypatch):
+    def open_missing_file(path):
+        raise FileNotFoundError(path)
+
+    monkeypatch.setattr(busy_time, "_open_file", open_missing_file)
+    started_s = time.thread_time()
+    assert started_s <= BusyTimeMeter().measure_busy_time_s() <= time.thread_time()

@@ -8,6 +8,7 @@ from io import BytesIO
 import aiohttp
 import msgspec
 import pytest
+from aiohttp import web
 from prometheus_client.parser import text_string_to_metric_families
 
 from ruvera.api.responses import LedgerPage, RollMembership
@@ -18,6 +19,7 @@ from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.receipt import decode_receipt, verify_election_key, verify_receipt
 from ruvera.election.roll import verify_membership
+from ruvera.election.verified_roll import CorruptRollError, PinnedRoll
 from ruvera.errors import InputError
 from ruvera.node.evidence import fragment_store, store
 from ruvera.node.evidence.fetcher import EvidenceFetcher
@@ -72,6 +74,22 @@ async def test_server_that_has_not_caught_up_serves_no_ledger_data(deployment):
     assert status["blockers"]
     assert (await deployment.send_request("/healthz")).status == 200
     assert b"ruvera_stored_ballots" not in (await deployment.send_request("/metrics")).body
+
+
+async def test_changed_roll_key_stops_the_server(deployment, monkeypatch):
+    def raise_error(*_arguments):
+        raise CorruptRollError("roll.bin has changed")
+
+    def record_abort(error):
+        errors.append(error)
+        raise web.HTTPServiceUnavailable
+
+    errors = []
+    await deployment.open_election()
+    monkeypatch.setattr("ruvera.server.responses.abort_process", record_abort)
+    monkeypatch.setattr(PinnedRoll, "_read_block", raise_error)
+    await deployment.send_request("/v1/roll/7")
+    assert list(map(type, errors)) == [CorruptRollError]
 
 
 async def test_manifest_key_and_roll_are_served_exactly(deployment):

@@ -4,12 +4,11 @@ The public ledger holds each server's share of the election key, encrypted to it
 majority of identity keys could therefore decrypt single subtotals at any later time.
 """
 
-import os
 from collections.abc import Iterable
 from pathlib import Path
 
 from ruvera.election.closing_record import list_registered_elections
-from ruvera.election.files import sync_directory, write_new_file
+from ruvera.election.files import sync_directory, sync_file, write_new_file
 from ruvera.election.identity import SECRET_KEYS_FILE, TLS_KEY_FILE
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError
@@ -64,6 +63,6 @@ def erase_file(path: Path) -> None:
     with path.open("r+b") as stream:
         stream.write(bytes(path.stat().st_size))
         stream.flush()
-        os.fsync(stream.fileno())
+        sync_file(stream.fileno())
     path.unlink()
     sync_directory(path.parent)

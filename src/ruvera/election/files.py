@@ -3,10 +3,11 @@
 import fcntl
 import os
 import shutil
+import sys
 import tempfile
 from codecs import BOM_UTF8
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
@@ -78,7 +79,7 @@ def create_file(
         with open(descriptor, "wb") as stream:
             yield stream
             stream.flush()
-            os.fsync(descriptor)
+            sync_file(descriptor)
     except BaseException:
         path.unlink()
         raise
@@ -99,7 +100,7 @@ def replace_file(path: Path, data: bytes) -> None:
     with temporary_path.open("xb") as stream:
         stream.write(data)
         stream.flush()
-        os.fsync(stream.fileno())
+        sync_file(stream.fileno())
     temporary_path.replace(path)
     sync_directory(path.parent)
 
@@ -164,10 +165,18 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(path.parent)
 
 
+def sync_file(descriptor: int) -> None:
+    """Make the file of `descriptor` durable. On macOS, fsync leaves it in the drive's cache."""
+    os.fsync(descriptor)
+    if sys.platform == "darwin":
+        with suppress(OSError):  # Network and some removable file systems lack this operation.
+            fcntl.fcntl(descriptor, fcntl.F_FULLFSYNC)
+
+
 def sync_directory(directory: Path) -> None:
     """Make the creation, renaming and deletion of files in `directory` durable."""
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        sync_file(descriptor)
     finally:
         os.close(descriptor)

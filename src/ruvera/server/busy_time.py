@@ -1,7 +1,6 @@
 """Measures the time in which the event loop's thread runs, or is runnable without a core."""
 
 import os
-import sys
 import time
 from functools import cache
 from typing import NamedTuple
@@ -38,10 +37,11 @@ class BusyTimeMeter:
 
 
 def read_cpu_times() -> CpuTimes:
-    """Return the current totals. Outside Linux, all but `run_s` are 0."""
-    if sys.platform != "linux":
+    """Return the current totals. Without Linux's scheduler statistics, all but `run_s` are 0."""
+    try:
+        run_ns, wait_ns, _ = map(int, _read_first_line("/proc/thread-self/schedstat").split())
+    except FileNotFoundError:
         return CpuTimes(time.thread_time(), 0.0, 0, 0)
-    run_ns, wait_ns, _ = map(int, _read_first_line("/proc/thread-self/schedstat").split())
     fields = _read_first_line("/proc/stat").split()
     user, nice, system, _, _, irq, softirq, steal = map(int, fields[1:9])
     return CpuTimes(run_ns / 1e9, wait_ns / 1e9, user + nice + system + irq + softirq, steal)

@@ -34,6 +34,10 @@ SLOW_COMMIT_S = 0.75
 WAL_PAGE_LIMIT = 1000
 SLOW_DISK_WAL_PAGE_LIMIT = 65_536
 _PAGE_BYTES = 4096
+_CORRUPTION_REMEDY = (
+    "move it away and restart the server without `ruvera init`, so that it catches up from the "
+    "other servers"
+)
 
 _get_statement_key = attrgetter("__class__", "table")
 
@@ -56,13 +60,14 @@ class Database:
         self._errors = _ErrorTranslator(data_directory)
         self._wal_path = data_directory / f"{DATABASE_FILE_NAME}-wal"
         self._change_count, self._wal_page_limit = 0, WAL_PAGE_LIMIT
-        self._has_erased_values_in_wal = False
+        self._has_erased_values_in_wal = self._may_spill = False
         create_directory(data_directory, mode=0o700)
         with ExitStack() as resources, self._errors:
             self._acquire_lock(resources)
             self._writer = self._connect(resources)
             self._check_format(manifest_digest)
             self._reader = self._connect(resources)
+            self._reader.text_factory = bytes  # A flipped bit can turn a BLOB into TEXT.
             self._reader.execute("PRAGMA query_only = ON")
             self._open_log(resources)
             self._resources = resources.pop_all()
@@ -123,9 +128,13 @@ class Database:
                 self._has_erased_values_in_wal = bool(is_busy)
 
     def _stage_rows(self, rows: list[Put | DeleteRange]) -> None:
+        # An erasure overwrites every page of its range, which may exceed the memory.
+        if (has_erasure := EraseRange in map(type, rows)) != self._may_spill:
+            self._may_spill = has_erasure
+            self._writer.execute(f"PRAGMA cache_spill = {'ON' if has_erasure else 'OFF'}")
+        self._has_erased_values_in_wal |= has_erasure
         self._writer.execute("BEGIN IMMEDIATE")
         for (kind, table), items in groupby(rows, _get_statement_key):
-            self._has_erased_values_in_wal |= kind is EraseRange
             if kind is Put:
                 statement = f"REPLACE INTO {table.value} VALUES (?, ?, ?)"
             else:
@@ -176,7 +185,8 @@ class Database:
         if stored_digests != [(manifest_digest,)]:
             raise InputError(
                 f"data directory {self._directory} belongs to another election: "
-                f"it was not created for the manifest with digest {manifest_digest.hex()}"
+                f"it was not created for the manifest with digest {manifest_digest.hex()}. If it "
+                f"was, it is corrupt; {_CORRUPTION_REMEDY}"
             )
 
     def _create_schema(self, manifest_digest: bytes) -> None:
@@ -237,19 +247,22 @@ class _ErrorTranslator:
             raise self.build_corruption_error("its schema is not valid UTF-8") from error
         error_name = getattr(error, "sqlite_errorname", "")
         is_corrupt = error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB"))
-        if is_corrupt or isinstance(error, CorruptLogError):
+        # Every statement is constant, so a generic error means that the schema has changed.
+        if is_corrupt or error_name == "SQLITE_ERROR" or isinstance(error, CorruptLogError):
             raise self.build_corruption_error(str(error)) from error
         if isinstance(error, sqlite3.DatabaseError | OSError):
-            raise StorageError(
+            message = (
                 f"cannot use data directory {self._directory}: {error}; "
                 "check the disk's free space, health and permissions, then restart the server"
-            ) from error
+            )
+            if error_name == "SQLITE_READONLY":  # One bit of the file's header has this effect too.
+                message += f". If it is writable, it is corrupt; {_CORRUPTION_REMEDY}"
+            raise StorageError(message) from error
 
     def build_corruption_error(self, cause: str) -> StorageError:
         """Return the error that tells the operator how to replace the data directory."""
         return StorageError(
-            f"data directory {self._directory} is corrupt ({cause}); move it away and restart "
-            "the server without `ruvera init`, so that it catches up from the other servers"
+            f"data directory {self._directory} is corrupt ({cause}); {_CORRUPTION_REMEDY}"
         )
 
 

@@ -53,7 +53,10 @@ class LogFile:
         self._seal_index = 0
 
     def initialize(self) -> None:
-        """Allocate every page, and discard any content."""
+        """Allocate every page, or raise CorruptLogError if a database has used this file."""
+        data = self._file.read()
+        if any((seal := _decode_seal(data, index)) and seal[0] for index in range(2)):
+            raise CorruptLogError("the database is empty, but the log file is in use")
         self._file.write(0, (2 * _encode_seal(0, FIRST_FRAME_OFFSET)).ljust(self._size, b"\0"))
         self._file.sync()
 
@@ -94,6 +97,11 @@ class LogFile:
     def start_generation(self, generation: int, salt: bytes) -> None:
         """Discard all frames. The database must durably hold their content and both arguments."""
         self._generation, self._salt, self._end_offset = generation, salt, FIRST_FRAME_OFFSET
+        self._write_seal()
+
+    def continue_generation(self, generation: int) -> None:
+        """Keep all frames under `generation`, which the database must durably hold."""
+        self._generation = generation
         self._write_seal()
 
     def _write_seal(self) -> None:

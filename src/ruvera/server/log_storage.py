@@ -4,6 +4,8 @@ Each transaction takes one sync, of one of the two files, so it is atomic and fo
 ones. A transaction that changes only the log is a frame of the log file. One that also changes
 rows, or that does not fit, is a compaction: the database stores the records of all frames, the
 latest log values, and the next generation of the log file. Superseded locks thus take no space.
+A transaction that only stores rows advances the generation too, and keeps the frames. The log
+file's seal thus shows whether the database has lost its last transactions.
 
 This module does no I/O of its own, so the deterministic simulation runs it too.
 """
@@ -11,6 +13,8 @@ This module does no I/O of its own, so the deterministic simulation runs it too.
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from ruvera.errors import InvariantError, VerificationError
 from ruvera.runtime import DeleteRange, Operation, Put, PutLogValue, ReplaceRecords, Table
@@ -63,7 +67,7 @@ class LogStorage:
         self._file = file
         self._scan_rows = scan_rows
         self._generate_bytes = generate_bytes
-        self._generation = 0
+        self._state = _State(0, b"", 0, {})  # As in the database.
         self._values: dict[bytes, bytes] = {}
         self._tail_index = 0  # Blocks hold the earlier records.
         self._tail: list[bytes] = []
@@ -110,7 +114,8 @@ class LogStorage:
         self._values |= values
         self._is_first_transaction = False
         if not has_changed:
-            return rows
+            has_new_rows = Put in map(type, rows)
+            return [self._stage_next_generation(), *rows] if has_new_rows else rows
         frame = _Frame(first_index, self._tail[first_index - self._tail_index :], values)
         if rows or not self._file.has_capacity(body := encode(frame)):
             return rows + self._stage_compaction()
@@ -132,7 +137,7 @@ class LogStorage:
         if not rows or rows[0][0] != _STATE_KEY:
             raise CorruptLogError("the database lacks the state of the log")
         state = _decode(_STATE_DECODER, rows[0][1])
-        self._generation, self._values = state.generation, state.values
+        self._state, self._values = state, dict(state.values)
         self._tail_index = state.record_count
         for body in self._file.recover_frames(state.generation, state.salt):
             frame = _decode(_FRAME_DECODER, body)
@@ -166,6 +171,11 @@ class LogStorage:
                 return first_index, block
         raise CorruptLogError(f"entry {index} is missing")
 
+    def _stage_next_generation(self) -> Put:
+        self._state = replace(self._state, generation=self._state.generation + 1)
+        self._write_file = partial(self._file.continue_generation, self._state.generation)
+        return Put(Table.LOG, _STATE_KEY, encode(self._state))
+
     def _stage_compaction(self) -> list[Put | DeleteRange]:
         first_key = (self._tail_index + 1).to_bytes(_INDEX_BYTES)
         rows: list[Put | DeleteRange] = [DeleteRange(Table.LOG, first_key, b"\xff" * _INDEX_BYTES)]
@@ -173,8 +183,8 @@ class LogStorage:
         for block in _split_blocks(self._tail):
             end_index += len(block)
             rows.append(Put(Table.LOG, end_index.to_bytes(_INDEX_BYTES), encode(block)))
-        self._generation += 1
-        state = _State(self._generation, self._generate_bytes(SALT_BYTES), end_index, self._values)
+        generation, salt = self._state.generation + 1, self._generate_bytes(SALT_BYTES)
+        self._state = state = _State(generation, salt, end_index, dict(self._values))
         self._write_file = partial(self._file.start_generation, state.generation, state.salt)
         self._is_tail_compacted = True  # Reads need the tail until the rows are committed.
         return [*rows, Put(Table.LOG, _STATE_KEY, encode(state))]

@@ -9,8 +9,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from ruvera.api.responses import MANIFEST_HEADER, ErrorResponse
+from ruvera.election.verified_roll import CorruptRollError
 from ruvera.errors import RuveraError
 from ruvera.serialization import encode
+from ruvera.server.fatal import abort_process
 
 MAX_INDEX = 2**31 - 1
 RETRY_AFTER_S = 1
@@ -68,6 +70,8 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         response = build_json_response(body, error.status)
         if error.status == 503:
             response.headers["Retry-After"] = str(RETRY_AFTER_S)
+    except CorruptRollError as error:
+        abort_process(error)
     except web.HTTPError as error:
         code = error.reason.lower().replace(" ", "_")
         message = f"{error.reason}: {request.method} {request.path[:100]!a}"

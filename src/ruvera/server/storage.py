@@ -11,6 +11,7 @@ from ruvera.consensus.store import initialize_storage
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import (
     DeleteRange,
+    EraseRange,
     Operation,
     PutLogValue,
     ReplaceRecords,
@@ -95,10 +96,14 @@ class GroupCommitStorage:
             self._snapshot_thread.start()
 
     def close(self) -> None:
-        """Wait for the running commit and snapshot. Later writes are dropped, unacknowledged."""
+        """Wait for the running commit and snapshot, and finish an erasure. Drop other writes."""
         self._is_closed = True
         self._staged.put(None)
         self._worker.join()
+        operations, self._operations = self._operations, []
+        if any(isinstance(operation, EraseRange) for operation in operations):
+            self._database.stage(operations)
+            self._database.commit()
         if self._snapshot_thread is not None:
             self._snapshot_thread.join()
 

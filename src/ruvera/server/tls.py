@@ -81,14 +81,17 @@ class BrowserCertificate:
             )
         self._context, self._names = context, names
         self.defect: CertificateDefect | None = None
+        chain = [certificate]
+        try:
+            chain = _build_trusted_chain(context)
+        except ssl.SSLError as error:
+            logger.error("browser certificate %s is not trusted: %s", path, error)
+            self.defect = "untrusted"
         if self._browser_host and not self._has_name(self._browser_host):
             logger.error("browser certificate %s lacks the name %s", path, self._browser_host)
             self.defect = "wrong_name"
-        elif cause := _find_chain_error(context):
-            logger.error("browser certificate %s is not trusted: %s", path, cause)
-            self.defect = "untrusted"
-        self.starts_at_s = int(certificate.not_valid_before_utc.timestamp())
-        self.expires_at_s = int(certificate.not_valid_after_utc.timestamp())
+        self.starts_at_s = int(max(item.not_valid_before_utc for item in chain).timestamp())
+        self.expires_at_s = int(min(item.not_valid_after_utc for item in chain).timestamp())
 
     def select_context(
         self, connection: ssl.SSLObject, name: str | None, _: ssl.SSLContext
@@ -102,8 +105,8 @@ class BrowserCertificate:
         return not self._names.isdisjoint({name, "*." + name.partition(".")[2]})
 
 
-def _find_chain_error(server_context: ssl.SSLContext) -> str | None:
-    """Return why a client with the system's authorities rejects the chain, or None."""
+def _build_trusted_chain(server_context: ssl.SSLContext) -> list[x509.Certificate]:
+    """Return the chain to one of the system's authorities, at any time, or raise SSLError."""
     client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     client_context.load_default_certs()
     client_context.check_hostname = False
@@ -111,14 +114,13 @@ def _find_chain_error(server_context: ssl.SSLContext) -> str | None:
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server)
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
-    try:
-        # In TLS 1.3, the server's first flight has the chain.
-        for endpoint in (client, server, client):
-            with suppress(ssl.SSLWantReadError):
-                endpoint.do_handshake()
-    except ssl.SSLError as error:
-        return str(error)
-    return None
+    # In TLS 1.3, the server's first flight has the chain.
+    for endpoint in (client, server, client):
+        with suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    # SSLObject has this method only from Python 3.13 on.
+    chain = client._sslobj.get_verified_chain()  # type: ignore[attr-defined]
+    return [x509.load_pem_x509_certificate(item.public_bytes().encode()) for item in chain]
 
 
 def create_public_context(
