@@ -22,4 +22,4 @@ Cost: a server that sends slowly, but above that rate, delays its hedge by 2.5 s
 
 ## Test
 
-`tests/client/test_slow_downloads.py`.
+`tests/client/test_slow_downloads.py`. The tester's export at 1 Mbit/s now ends after 43 s, with 5 MB received.

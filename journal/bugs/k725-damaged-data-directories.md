@@ -10,7 +10,8 @@ A model tester found these on 0.6.0's processes. Peers repaired each, so no ball
 | K727 | A changed roll key made `/v1/roll/N` answer 500, and the server stayed ready. | aiohttp caught CorruptRollError. | The middleware ends the process, as the gateway does. |
 
 For K726 a compaction in every transaction would also work, but rewrites the log's last block for each piece of evidence. A separate counter would change the seal's format. The chosen form changes no format.
-Its cost, not measured under load: the state's row, with the latest lock, is rewritten in each such transaction, and the seal gets one unsynced write. There is no further fsync.
+Its cost: the state's row, with the latest lock, is rewritten in each such transaction, and the seal gets one unsynced write. There is no further fsync.
+With a row of 20 kB and a lock of 7 kB on tmpfs, a transaction took 177 and 207 µs of CPU instead of 141 and 156, on a busy machine.
 A transaction that only deletes advances nothing: with it, a delete of no row took an fsync, which `test_slow_disk_defers_wal_checkpoints_until_it_is_fast` showed.
 
 `tests/server/test_damaged_files.py` flips bits in, truncates and empties the database, its WAL and the log. It found three more wrong remedies, all fixed: a damaged manifest digest ("another election"), a damaged column name, and a header bit that makes the file read-only.

@@ -8,8 +8,10 @@ from ruvera.consensus.replica import Replica
 from ruvera.node.gateway.cast_scheduler import MIN_CONNECTION_RATE
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.probes import RegionProbe
-from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.gateways import RawDevice, create_open, restrict_gateways
+from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.scenarios import expect_failure
 
 pytestmark = pytest.mark.parametrize("server_count", [20])
 
@@ -28,6 +30,19 @@ def test_open_page_is_referred_from_the_leader_to_a_server_of_its_region(electio
     election.world.run_for(0.5)
     assert referred_page.received[-1].server_index in set(range(leader % 4, 20, 4)) - {leader}
     assert not other_page.is_redirected
+
+
+@pytest.mark.parametrize(
+    "is_leader", [False, pytest.param(True, marks=expect_failure("K762: it refers every Open"))]
+)
+def test_device_that_reaches_only_one_server_gets_a_proof(election, is_leader):
+    set_loads(election, dict.fromkeys(range(20), 0.5))
+    with restrict_gateways(
+        election, [election.find_leader() if is_leader else get_follower(election)]
+    ):
+        [device] = election.add_devices(1, reading_s=1)
+        election.world.run_for(120)
+    assert device.deposit_s
 
 
 def test_only_the_leader_limits_its_connections_in_a_surge(election, monkeypatch):
