@@ -153,7 +153,7 @@ def test_first_translation_is_the_default(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_error"),
     [
-        ({"version": 6}, "has version 6"),
+        ({"version": 7}, "has version 7"),
         ({"language": "en_US"}, "$.language"),
         ({"messages": {"code.title": None}}, "lacks the messages ['code.title']"),
         ({"messages": {"code.titel": "x"}}, "unknown messages ['code.titel']"),

@@ -12,7 +12,7 @@ from ruvera.election.files import decode_versioned_json, read_bounded_file
 from ruvera.election.question import Question
 from ruvera.errors import InputError
 
-TRANSLATION_VERSION = 5
+TRANSLATION_VERSION = 6
 ENGLISH_FILE = files("ruvera.page") / "english.json"
 _BUILT_IN_FILES = {"en": ENGLISH_FILE} | {
     language: files("ruvera.page") / "translations" / f"{language}.json"
@@ -22,6 +22,7 @@ BUILT_IN_LANGUAGES = tuple(_BUILT_IN_FILES)
 
 # Keys of earlier versions. A message whose meaning changes gets a new key.
 _RETIRED_KEYS = {
+    "already_voted.text",
     "ballot.early",
     "ballot.late",
     "casting.few_voters",

@@ -46,7 +46,8 @@ export type Attempt = z.output<typeof Attempt>;
 
 /**
  * Unlike the Python state it has no choice: a browser cannot erase what it wrote to disk.
- * `cast_id` instead names the click that confirmed the choice.
+ * `cast_id` instead names the click that confirmed the latest choice, and `cast_digests` the
+ * commitments made for it. Both outlast the cast, since its receipt may come days later.
  *
  * `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
  * that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
@@ -167,7 +168,6 @@ export function eraseDeposits(state: DeviceState): void {
 export function eraseCast(state: DeviceState): void {
   state.earlier_deposit ??= state.deposit;
   state.cast_at_s = state.deposit = null;
-  state.cast_digests = [];
   if (!state.attempt?.seat) state.attempt = null;
 }
 
@@ -181,6 +181,8 @@ export function minimizeDeviceState(data: Uint8Array): Uint8Array | null {
   const state = decodeDeviceState(data);
   eraseCast(state);
   eraseDeposits(state);
+  state.cast_id = null;
+  state.cast_digests = [];
   const hasBegun = state.began_in_time || state.began_at_s !== null;
   const hasBallot = state.attempt !== null || state.exposure_count > 0 || state.deposit_count > 0;
   if (state.receipt || (!hasBegun && !hasBallot)) return null;

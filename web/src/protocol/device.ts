@@ -165,6 +165,11 @@ export class Device {
     return this.#state.cast_id;
   }
 
+  /** The digests of the commitments that were made for the choice of `castId`. */
+  get castDigests(): readonly Uint8Array[] {
+    return this.#state.cast_digests;
+  }
+
   get storedReceipt(): Receipt | null {
     return this.#state.receipt;
   }
@@ -251,6 +256,7 @@ export class Device {
     eraseCast(state);
     this.#depositor.startCast();
     state.cast_id = confirmation?.castId ?? null;
+    state.cast_digests = [];
     if (state.receipt) return this.handleReceipt(state.receipt);
     if (!this.#election && this.status?.refusal)
       return this.#tracker.finishCast(this.status.refusal);

@@ -12,6 +12,7 @@ import { INITIAL_STATE, SessionContext } from "./screen.tsx";
 import {
   canDetectOtherMembers,
   isTabSuperseded,
+  saveLatestCastId,
   saveTab,
   setCurrentMember,
   type TabContent,
@@ -70,6 +71,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     }
     const newCastId = (castId.current = crypto.randomUUID());
     saveContent({ code, isCasting: true, castId: newCastId });
+    saveLatestCastId(newCastId);
     updateState({ view: { kind: "casting", stage: "idle", isConnected: false, waitReason: null } });
     void callSession((session) => session.cast(answers, newCastId));
   };
@@ -150,6 +152,7 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         );
       }
       case "saved":
+      case "other_ballot":
       case "already_voted":
         return <ReceiptScreen {...view} onFinish={finishSession} />;
       case "failure":

@@ -5,19 +5,27 @@ import { formatDateTime, translate } from "../ui/translation.ts";
 import type { OutcomeView, ReceiptView } from "../worker/views.ts";
 import { QuestionFact, Screen } from "./screen.tsx";
 
+const MESSAGE_KEYS = {
+  saved: ["saved.title", "saved.text"],
+  other_ballot: ["already_voted.title", "already_voted.other_ballot"],
+  already_voted: ["already_voted.title", "already_voted.unknown_ballot"],
+  unchecked: ["unchecked.title", "unchecked.text"],
+} as const;
+
 export function ReceiptScreen({
   receipt,
   onFinish,
   ...view
 }: OutcomeView & { onFinish: () => void }) {
   const kind = view.isUnchecked ? "unchecked" : view.kind;
+  const [title, text] = MESSAGE_KEYS[kind];
   const badge =
     kind === "saved"
       ? ({ tone: "success", icon: "check" } as const)
       : ({ tone: "neutral", icon: "ballot" } as const);
   return (
-    <Screen badge={badge} title={translate(`${kind}.title`)}>
-      <p>{translate(`${kind}.text`)}</p>
+    <Screen badge={badge} title={translate(title)}>
+      <p>{translate(text)}</p>
       <ReceiptFacts receipt={receipt} />
       <div class="print-only">
         <p>{translate("receipt.verified", { time: formatDateTime(receipt.verifiedAtS) })}</p>

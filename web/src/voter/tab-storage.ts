@@ -10,6 +10,7 @@ import type { Member, SessionState } from "../worker/views.ts";
 
 const TAB_KEY = `ruvera-tab:${siteUrl}`;
 const MEMBER_KEY = `ruvera-member:${siteUrl}`;
+const CAST_KEY = `ruvera-cast:${siteUrl}`;
 
 /**
  * A tab keeps the code until there is a receipt, and then only the screen with the receipt.
@@ -38,6 +39,18 @@ function accessStorage<T>(operation: () => T): T | null {
 
 function loadCurrentTag(): string | null {
   return accessStorage(() => localStorage.getItem(MEMBER_KEY));
+}
+
+/** Returns the id of the latest cast of any tab, even if it never reached the device state. */
+export function loadLatestCastId(): string | null {
+  return accessStorage(() => localStorage.getItem(CAST_KEY));
+}
+
+export function saveLatestCastId(castId: string | null): void {
+  accessStorage(() => {
+    localStorage.removeItem(CAST_KEY); // A failed write must not leave an earlier id.
+    if (castId !== null) localStorage.setItem(CAST_KEY, castId);
+  });
 }
 
 function saveRecord(content: TabContent): void {
@@ -112,5 +125,6 @@ export function setCurrentMember(member: Member | null): void {
     if (member) localStorage.setItem(MEMBER_KEY, member.tag);
     else localStorage.removeItem(MEMBER_KEY);
   });
+  if (!member) saveLatestCastId(null);
   if (member && tabRecord) saveRecord(tabRecord.content);
 }

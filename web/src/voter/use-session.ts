@@ -3,6 +3,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { manifest, siteUrl } from "../ui/site.ts";
 import type { VoterSession } from "../worker/session.ts";
 import type { SessionState } from "../worker/views.ts";
+import { loadLatestCastId } from "./tab-storage.ts";
 
 /** The bundle of worker/main.ts, which scripts/build.js inlines. */
 declare const WORKER_SOURCE: string;
@@ -28,7 +29,12 @@ export function useSession(initialState: SessionState) {
       worker = new Worker(workerUrl);
       worker.onerror = reportUnsupported;
       const RemoteSession = wrap<typeof VoterSession>(worker);
-      const remote = await new RemoteSession(manifest, siteUrl, proxy(updateState));
+      const remote = await new RemoteSession(
+        manifest,
+        siteUrl,
+        proxy(updateState),
+        proxy(() => Promise.resolve(loadLatestCastId())),
+      );
       return (await remote.isSupported()) ? remote : reportUnsupported();
     };
     session.current = startSession().catch(reportUnsupported);

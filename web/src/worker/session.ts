@@ -50,6 +50,7 @@ export class VoterSession {
     private readonly manifest: Manifest,
     private readonly siteUrl: string,
     private readonly updateState: (changes: Partial<SessionState>) => void,
+    private readonly loadLatestCastId: () => Promise<string | null>,
   ) {
     this.#lookup = new Lookup(manifest, new ServerRotation(manifest.servers));
   }
@@ -158,9 +159,8 @@ export class VoterSession {
     }
     if (tag !== this.#memberTag || !this.#runner) {
       this.#memberTag = tag;
-      this.#runner = new VoterRunner(this.#lookup, credential, (view) => {
-        this.#showView(view);
-      });
+      const showView = this.#showView.bind(this);
+      this.#runner = new VoterRunner(this.#lookup, credential, showView, this.loadLatestCastId);
     }
     this.#showView(
       { kind: "loading" },

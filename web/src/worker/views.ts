@@ -29,8 +29,12 @@ export type PageFailure =
   | "unsupported"
   | "internal";
 
+/**
+ * The counted ballot is the choice that was confirmed last ("saved"), is known not to be
+ * ("other_ballot"), or is that of a member of whom this device knows no cast ("already_voted").
+ */
 export interface OutcomeView {
-  kind: "saved" | "already_voted";
+  kind: "saved" | "other_ballot" | "already_voted";
   receipt: ReceiptView;
   /** The receipt is from an earlier page load, and nothing confirms that it still counts. */
   isUnchecked?: boolean;
@@ -78,9 +82,12 @@ export function describeReceipt(receipt: Receipt, details: ReceiptDetails): Rece
   };
 }
 
-export function describeResult(result: CastResult): SessionView {
+/** `castDigests` has the fingerprints of the choice that was confirmed last, if they are known. */
+export function describeResult(result: CastResult, castDigests?: Set<string>): SessionView {
   if ("receipt" in result) {
-    return { kind: result.reason, receipt: describeReceipt(result.receipt, result.details) };
+    const receipt = describeReceipt(result.receipt, result.details);
+    if (!castDigests) return { kind: "already_voted", receipt };
+    return { kind: castDigests.has(receipt.fingerprint) ? "saved" : "other_ballot", receipt };
   }
   if (result.reason === "deposited") return { kind: "pending_deposit", canVoteAgain: true };
   return { kind: "failure", reason: result.reason === "wrong_code" ? "revoked" : result.reason };

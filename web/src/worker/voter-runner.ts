@@ -29,13 +29,16 @@ export class VoterRunner {
   readonly #stopController = new AbortController();
   /** Whether another tab has taken the lock since this tab's last cast. */
   #wasSuperseded = false;
-  /** The cast that the member confirmed last in this tab. Only its ballot is shown as "saved". */
+  /** The cast that the member confirmed last in this tab. */
   confirmedCastId: string | undefined;
+  /** By cast id. Another tab may replace or delete the stored state, and a write may fail. */
+  readonly #castDigests = new Map<string, Set<string>>();
 
   constructor(
     private readonly lookup: Lookup,
     credential: Credential,
     private readonly showProgress: (view: SessionView) => void,
+    private readonly loadLatestCastId: () => Promise<string | null>,
   ) {
     this.client = new VoterClient(lookup, credential);
     this.storageKey = `${bytesToHex(lookup.manifest.digest)}/${bytesToHex(credential.signingKey.publicKey)}`;
@@ -46,6 +49,7 @@ export class VoterRunner {
   cast(answers: Answers, castId: string): Promise<SessionView | null> {
     const timeMs = performance.now();
     this.confirmedCastId = castId;
+    this.#castDigests.set(castId, new Set());
     this.#wasSuperseded = false;
     return this.#runTask(timeMs, (options) =>
       this.client.cast(answers, options, { castId, timeMs }),
@@ -99,6 +103,7 @@ export class VoterRunner {
       } catch (error) {
         this.client.continueWithoutStorage(error);
       }
+      this.#recordCastDigests();
       await this.client.load(store, data);
       return task({
         signal: AbortSignal.any([signal, this.#stopController.signal]),
@@ -119,10 +124,7 @@ export class VoterRunner {
       const result = await this.lock.runExclusive(runLocked, showWait, timeoutMs);
       // The tabs that already wait for the lock read the receipt before it is deleted.
       if (result && "receipt" in result) this.#minimizeState().catch(console.error);
-      if (result?.reason === "saved" && this.client.device.castId !== this.confirmedCastId) {
-        return describeResult({ ...result, reason: "already_voted" });
-      }
-      if (result) return describeResult(result);
+      if (result) return describeResult(result, await this.#findConfirmedDigests());
       // The other tab's cast has ended without a receipt.
       return wait.hasStarted && this.client.device.castId !== null ? noReceipt : null;
     } catch (error) {
@@ -134,6 +136,20 @@ export class VoterRunner {
     } finally {
       wait.controller.abort();
     }
+  }
+
+  #recordCastDigests(): void {
+    const { castId, castDigests } = this.client.device;
+    if (castId === null) return;
+    const knownDigests = this.#castDigests.get(castId) ?? [];
+    this.#castDigests.set(castId, new Set([...knownDigests, ...castDigests.map(bytesToHex)]));
+  }
+
+  /** Returns the digests of this tab's last cast or, if it has none, of this browser's. */
+  async #findConfirmedDigests(): Promise<Set<string> | undefined> {
+    this.#recordCastDigests();
+    const castId = this.confirmedCastId ?? (await this.loadLatestCastId());
+    return castId === null ? undefined : this.#castDigests.get(castId);
   }
 
   #describeProgress(progress: CastProgress): SessionView {

@@ -23,7 +23,8 @@ const DURATION_S = 75;
 
 interface Member extends ReturnType<TestElection["allocateVoter"]> {
   confirmedChoices: Set<number>;
-  /** The last choice of each tab that said "saved". */
+  lastChoice?: number;
+  /** For each tab that said "saved", its last choice, or else the member's. */
   savedChoices: Set<number | undefined>;
   hasSeenReceipt: boolean;
 }
@@ -102,8 +103,9 @@ class SharedDevice {
     const isSaved = heading === "Your ballot is saved";
     const hasReceipt = isSaved || heading === "You have already voted";
     if (hasCast || hasReceipt) expect(shownSuffix, heading).toBe(suffix);
-    if (hasCast && choice !== null) holder.confirmedChoices.add((tab.lastChoice = choice));
-    if (isSaved) holder.savedChoices.add(tab.lastChoice);
+    if (hasCast && choice !== null)
+      holder.confirmedChoices.add((holder.lastChoice = tab.lastChoice = choice));
+    if (isSaved) holder.savedChoices.add(tab.lastChoice ?? holder.lastChoice);
     holder.hasSeenReceipt ||= hasReceipt;
   }
 

@@ -78,7 +78,7 @@ test("a second tab opens no connection, and shows the first tab's receipt", asyn
   await checkScreen(secondTab, "other-tab");
   await election.castPythonBallots();
   await expectCountedOnce(page, voter.index);
-  await waitForHeading(secondTab, "You have already voted");
+  await waitForHeading(secondTab, "Your ballot is saved");
   expect(sockets).toEqual([]);
 });
 
@@ -158,6 +158,7 @@ test("a tab whose choice another tab replaced does not call the ballot its own",
   await expectCountedOnce(secondTab, voter.index);
   await page.getByRole("link", { name: "Save receipt" }).waitFor();
   expect(await page.getByRole("heading").textContent()).toBe("You have already voted");
+  await page.getByText("The ballot that you cast last here does not count").waitFor();
 });
 
 async function startWaitingCast() {

@@ -1,0 +1,7 @@
+# Changed tests of the voter page
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `recovery.test.ts`: a second tab opens no connection | Expects "Your ballot is saved" instead of "You have already voted". | K751: the receipt is that of the browser's last choice. |
+| `random-actions.test.ts` | A tab without a cast that says "saved" is compared with the member's last choice. Before, such a tab failed the test. | K751. That choice must still be the one in the tally. |
+| `test_site.py::test_invalid_translation_is_refused` | The unknown version is 7 instead of 6. | Translations now have version 6. |
