@@ -156,8 +156,9 @@ async def test_export_buffers_a_large_set_as_several_clusters():
     for start in range(0, 600, 50):
         ledger.record_deposits(range(start, start + 50))
     ledger.check_deposits()
+    open_sets = [ledger.open_set()]
     ledger.end_grace()
-    open_sets = [ledger.open_set(), ledger.open_set()]
+    open_sets.append(ledger.open_set())
     assert all(ledger.commit_set(item).is_accepted for item in open_sets)
 
     class Source(RecordWriter):

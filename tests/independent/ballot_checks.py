@@ -121,16 +121,19 @@ def is_pad_proof_valid(layout, context, sealed_pad, proof):
 def decode_draft(draft):
     """Return each member's header and ballot, and a peer cluster's commitment to their sum."""
     match msgpack.decode(draft):
-        case ["set", _, _, deposits]:
+        case ["set" | "page" | "head", _, _, deposits, *_]:
             return [join for join, *_ in deposits], None
         case [_, _, headers, dealers, commitments]:
             members = [(headers[position - 1], ballot) for position, ballot, *_ in dealers]
             return members, decode_points(commitments)[0]
 
 
-def sum_ballots(layout, members, opening, remainder_point=None):
-    """Return the violations of the (index, context, ballot) triples, and the subtotal's points."""
-    opening, violations, pads, terms = decode_scalars(opening), [], [], []
+def sum_ballots(layout, members, opening, remainder_point=None, page_point=None):
+    """Return the violations of the (index, context, ballot) triples, and the subtotal's points.
+
+    A page has no `opening`. A head has `page_point`, the commitment to its pages' remainders.
+    """
+    violations, pads, terms = [], [], [(1, page_point)] if page_point else []
     for voter_index, context, (commitment, validity_proof, sealed_pad, pad_proof) in members:
         if not is_validity_proof_valid(layout, context, commitment, validity_proof):
             violations.append(f"the validity proof of voter {voter_index} is false")
@@ -139,7 +142,10 @@ def sum_ballots(layout, members, opening, remainder_point=None):
         ciphertexts, vector = split_pad(layout, sealed_pad)
         pads.append(ciphertexts)
         terms += [(1, PublicKey(commitment)), (-1, vector)]
-    opened_point = sum_products(list_vector_terms(layout, opening))
+    opening = decode_scalars(opening) if opening else [0] * layout.slot_count
+    opened_point = (
+        sum_products(list_vector_terms(layout, opening)) if any(opening) else remainder_point
+    )
     if not opened_point == sum_products(terms) == (remainder_point or opened_point):
         violations.append("the completion does not open the ballots' sum")
     sums = [PublicKey.combine_keys(list(points)) for points in zip(*pads, strict=True)]
@@ -159,7 +165,14 @@ def evaluate_evidence(layout, evidence):
         (index, hash_fields("ballot-context", layout.manifest_digest, index, signing_key), ballot)
         for (index, _, signing_key, *_), ballot in joins
     ]
-    violations, sums = sum_ballots(layout, members, msgpack.decode(completion)[1], remainder_point)
+    match msgpack.decode(draft):
+        case ["page", *_]:
+            arguments = (b"", decode_points(completion)[0])
+        case ["head", *_, page_commitments]:
+            arguments = (msgpack.decode(completion)[1], None, decode_points(page_commitments)[0])
+        case _:
+            arguments = (msgpack.decode(completion)[1], remainder_point)
+    violations, sums = sum_ballots(layout, members, *arguments)
     digests = {index: hash_fields("commitment", ballot[0])[:16] for index, _, ballot in members}
     packed_digests = b"".join(digests.values())
     fields = [list(digests), packed_digests, encode_points(sums), hash_fields("draft", draft)]

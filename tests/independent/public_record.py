@@ -143,9 +143,12 @@ class PublicRecord:
         return len(self.ballots) + (entry.fields[2] if is_counted else 0)
 
     def list_subtotals(self):
-        """Return the accepted subtotals of peer clusters, and those of sets."""
+        """Return the accepted subtotals of peer clusters, and those of sets, heads and pages."""
         set_ids = {entry.fields[1] for entry in self.list_accepted("set_confirmed")}
         entries = self.list_accepted("subtotal_committed")
+        if self.list_accepted("page_prepared"):
+            cluster_ids = {entry.fields[0] for entry in self.list_accepted("cluster_opened")}
+            set_ids = {entry.fields[0][0] for entry in entries} - cluster_ids
         sets = [entry for entry in entries if entry.fields[0][0] in set_ids]
         return [entry for entry in entries if entry not in sets], sets
 

@@ -2,15 +2,19 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
-from itertools import combinations
+from hashlib import shake_256
+from itertools import combinations, pairwise
 from math import ceil
 
 from msgspec import msgpack
 
 from tests.independent.ballot_checks import build_layout
 from tests.independent.public_record import MIN_SET_SIZE, hash_fields
+from tests.independent.set_checks import decode_proven_entry
 
 CHECK_KINDS = ("exclusive", "fallback", "unusable")
+# The key of a paged set's uncounted deposits in `open_sets`.
+PAGED_SET_KEY = "paged"
 
 
 @dataclass
@@ -24,6 +28,22 @@ class Deposit:
     @property
     def voter_index(self):
         return self.fields[0]
+
+
+@dataclass
+class PagedSet:
+    """`parts` are the head and then the pages. `preparations` has the fields by page index."""
+
+    recovery_digest: bytes
+    parts: list
+    preparations: dict = field(default_factory=dict)
+    is_head_counted: bool = False
+
+
+def compute_checksum(deposits):
+    inputs = (b"ruvera/1/pending-deposit" + i.number.to_bytes(8) + i.fields[3] for i in deposits)
+    total = sum(int.from_bytes(shake_256(data).digest(256)) for data in inputs)
+    return (total % 2**2048).to_bytes(256)
 
 
 def compute_selection_limit(record):
@@ -48,6 +68,7 @@ class DepositReplay:
         self.limit = compute_selection_limit(record)
         self.deposit_count = 0
         self.pending, self.open_sets, self.open_clusters = {}, {}, {}
+        self.paged_set = None
         self.counted, self.exposed, self.barred = set(), set(), set()
         self.granted_keys, self.deletion_reasons = {}, {}
         self.has_grace_ended = self.is_waived = False
@@ -89,21 +110,15 @@ class DepositReplay:
     def select_deposits(self, trustees):
         """Return the deposits of the set in order, and the number of exclusive ones."""
         exclusive, others = self.split_available(trustees)
-        fallback_voters = {i for i, item in self.pending.items() if not self.is_exclusive(item)}
         is_unlocked = (
             self.has_grace_ended
             and not self.open_clusters
             and len(exclusive) + len(others) == len(self.pending)
-            and (len(others) <= self.limit or len(others) == len(fallback_voters))
+            and PAGED_SET_KEY not in self.open_sets
         )
-        if is_unlocked:
-            set_count = ceil(max(len(exclusive), len(others)) / self.limit)
-            reserve_size = 10 * (min(set_count, len(exclusive) // 10) - 1)
-        else:
-            reserve_size = 12
-        exclusive = exclusive[: max(0, min(self.limit, len(exclusive) - reserve_size))]
-        deposits = sorted(exclusive + others[: self.limit], key=lambda item: item.number)
-        return deposits, len(exclusive)
+        if not is_unlocked:
+            exclusive, others = exclusive[:-12][: self.limit], others[: self.limit]
+        return sorted(exclusive + others, key=lambda item: item.number), len(exclusive)
 
     def number_deposit(self, fields):
         self.deposit_count += 1
@@ -124,6 +139,49 @@ class DepositReplay:
         self.open_sets[set_id] = deposits
         for deposit in deposits:
             self.pending.pop(deposit.voter_index, None)
+
+    def freeze_deposits(self, recovery_digest, head, deposits):
+        """Open a paged set, and return its `members_digest`."""
+        numbers = [item.number for item in head]
+        others = [item for item in deposits if item.number not in numbers]
+        page_count = ceil(len(others) / (2 * self.limit))
+        offsets = [index * len(others) // page_count for index in range(page_count + 1)]
+        pages = [others[start:end] for start, end in pairwise(offsets)]
+        self.paged_set = PagedSet(recovery_digest, [head, *pages])
+        self.open_sets[PAGED_SET_KEY] = deposits
+        for deposit in deposits:
+            del self.pending[deposit.voter_index]
+        context = (self.record.manifest_digest, self.record.get_election_key(), recovery_digest)
+        fields = (msgpack.encode(numbers), compute_checksum(deposits))
+        return hash_fields("paged-set-members", *context, *fields)
+
+    def has_due_pages(self):
+        return PAGED_SET_KEY in self.open_sets and self.paged_set.is_head_counted
+
+    def apply_page_prepared(self, entry, page_index, subtotal, *_):
+        paged_set, page = self.paged_set, self.paged_set.parts[1 + page_index]
+        digests = b"".join(deposit.fields[3] for deposit in page)
+        context = (self.record.manifest_digest, paged_set.recovery_digest)
+        expected = [hash_fields("set-page", *context, digests), [i.voter_index for i in page]]
+        if subtotal[:2] != expected or page_index in paged_set.preparations:
+            self.report_violation(entry, "is not for an open page")
+        paged_set.preparations[page_index] = entry.fields[1:]
+
+    def count_part(self, entry, subtotal):
+        paged_set = self.paged_set
+        preparations = {fields[0][0]: fields for fields in paged_set.preparations.values()}
+        if paged_set.is_head_counted:
+            is_valid = preparations.get(subtotal[0], [])[:4] == entry.fields[:4]
+        else:
+            is_valid = subtotal[1] == [deposit.voter_index for deposit in paged_set.parts[0]]
+            is_valid &= len(preparations) == len(paged_set.parts) - 1
+        if not is_valid or self.counted.intersection(subtotal[1]):
+            self.report_violation(entry, "is neither a due page nor the head of prepared pages")
+        paged_set.is_head_counted, voters = True, set(subtotal[1])
+        if deposits := [
+            i for i in self.open_sets.pop(PAGED_SET_KEY) if i.voter_index not in voters
+        ]:
+            self.open_sets[PAGED_SET_KEY] = deposits
 
     def apply_amended(self, entry, _sequence, kind, voter_index, public_key, *_):
         if kind != "extend":
@@ -157,7 +215,10 @@ class DepositReplay:
 
     def apply_subtotal_committed(self, entry, subtotal, *_):
         cluster_id, voter_indexes = subtotal[:2]
-        if self.open_clusters.pop(cluster_id, None) is None:
+        is_known = cluster_id in self.open_clusters or cluster_id in self.open_sets
+        if not is_known and PAGED_SET_KEY in self.open_sets:
+            self.count_part(entry, subtotal)
+        elif self.open_clusters.pop(cluster_id, None) is None:
             deposits = self.open_sets.pop(cluster_id, [])
             if [deposit.voter_index for deposit in deposits] != voter_indexes:
                 self.report_violation(entry, "has other voters than an open cluster or set")
@@ -209,9 +270,26 @@ class DepositReplay:
         recovery_digest = record.compute_recovery_digest(entry.index)
         encoded_deposits = msgpack.encode([deposit.fields for deposit in deposits])
         context = (record.manifest_digest, record.get_election_key(), recovery_digest)
-        if entry.members_digest != hash_fields("set-members", *context, encoded_deposits):
+        if len(deposits) > 2 * self.limit:
+            head = self.split_available(trustees)[0][:MIN_SET_SIZE]
+            members_digest = self.freeze_deposits(recovery_digest, head, deposits)
+        else:
+            members_digest = hash_fields("set-members", *context, encoded_deposits)
+            self.open_set(recovery_digest, deposits)
+        if entry.members_digest != members_digest:
             self.report_violation(entry, "selects other deposits than the rules")
-        self.open_set(recovery_digest, deposits)
+
+    def apply_paged_set_restored(self, entry, _trustee, opening, recovery_digest, *lists):
+        deposits = {i.number: i for i in self.pending.values() if i.number not in lists[1]}
+        head = [deposits[number] for number in lists[0]]
+        opening = decode_proven_entry(self.record, msgpack.decode(opening))
+        members_digest = self.freeze_deposits(recovery_digest, head, list(deposits.values()))
+        if opening is None or opening.members_digest != members_digest or self.open_clusters:
+            self.report_violation(entry, "restores other deposits than a quorum had frozen")
+        if any(item.voter_index in self.exposed for item in head):
+            self.report_violation(entry, "has under ten exclusive deposits")
+        for deposit in self.pending.values():
+            deposit.checks.clear()
 
     def apply_set_restored(self, entry, _trustee, _opening, recovery_digest, deposits, _signature):
         voters = {fields[0] for fields in deposits}
@@ -222,7 +300,9 @@ class DepositReplay:
             self.report_violation(entry, "has under ten exclusive deposits")
         self.open_set(recovery_digest, list(map(self.number_deposit, deposits)))
 
-    def apply_deposits_abandoned(self, *_):
+    def apply_deposits_abandoned(self, entry, *_):
+        if self.has_due_pages():
+            self.report_violation(entry, "precedes a due page")
         choices = [
             self.split_available(trustees)
             for trustees in combinations(range(self.trustee_count), self.threshold)
@@ -245,6 +325,8 @@ class DepositReplay:
             return
         for deposit in self.pending.values():
             deposit.checks.clear()
+        if self.paged_set and not self.paged_set.is_head_counted:
+            self.paged_set.preparations.clear()
         self.exposed.update(self.map_reservations())
         self.open_clusters.clear()
 
@@ -254,8 +336,10 @@ class DepositReplay:
     def apply_voting_resumed(self, *_):
         self.is_waived = False
 
-    def apply_grace_ended(self, *_):
+    def apply_grace_ended(self, entry, *_):
         self.has_grace_ended = True
+        if self.is_waived and self.has_due_pages():
+            self.report_violation(entry, "drops a due page")
         if self.is_waived:
             self.drop_all_deposits()
 

@@ -4,8 +4,10 @@ from base64 import b64decode
 from collections import defaultdict
 from hashlib import sha256
 
+from coincurve import PublicKey
 from msgspec import msgpack
 
+from tests.independent.curve import decode_points, encode_points
 from tests.independent.public_record import (
     MIN_SET_SIZE,
     decode_entry,
@@ -129,19 +131,46 @@ def is_restoration_proven(record, entry):
     return opening is not None and opening.members_digest == members_digest
 
 
+def compute_part_id(record, entry, draft, digests):
+    """Return the `cluster_id` that `draft` must have as the evidence of `entry`, or None."""
+    tag, _, recovery_digest, _, *head_fields = draft
+    fields = (record.manifest_digest, recovery_digest, b"".join(digests))
+    if tag != "head":
+        return hash_fields("set-page" if tag == "page" else "set", *fields)
+    pages = {}
+    for item in record.list_accepted("page_prepared", "subtotal_committed"):
+        if item.index < entry.index and item.tag == "page_prepared":
+            pages[item.fields[0]] = item.fields
+        elif item.index < entry.index:  # The pages of an earlier paged set are counted.
+            pages = {key: page for key, page in pages.items() if page[1] != item.fields[0]}
+    page_ids = b"".join(pages[index][1][0] for index in sorted(pages))
+    columns = zip(*(decode_points(page[5]) for page in pages.values()), strict=True)
+    commitments = encode_points(PublicKey.combine_keys(list(column)) for column in columns)
+    if head_fields != [hash_fields("set-pages", page_ids), commitments]:
+        return None
+    return hash_fields("set-head", hash_fields("paged-set", *fields, head_fields[0]), commitments)
+
+
 def check_sets(history, record):
     """P2, P3: a set consists of recorded deposits that its voters signed, ten of them exclusive."""
     for entry in record.list_accepted("set_restored"):
         if not (is_signed_by_trustee(record, entry) and is_restoration_proven(record, entry)):
             yield f"entry {entry.index} restores a set without a trustee's proof"
+    for entry in record.list_accepted("paged_set_restored"):
+        if not is_signed_by_trustee(record, entry):
+            yield f"entry {entry.index} restores a set without a trustee's proof"
+    for entry in record.list_subtotals()[0]:
+        evidence = history.evidence.get(entry.fields[0][0])
+        if evidence and msgpack.decode(msgpack.decode(evidence)[0])[0] in ("page", "head"):
+            yield f"entry {entry.index} counts a page or a head outside its set"
     recorded = map_recorded_deposits(record)
     for entry in record.list_subtotals()[1]:
         set_id = entry.fields[0][0]
         if not (evidence := history.evidence.get(set_id)):
             continue
-        _, _, recovery_digest, deposits = msgpack.decode(msgpack.decode(evidence)[0])
+        tag, _, _, deposits, *_ = draft = msgpack.decode(msgpack.decode(evidence)[0])
         digests = [compute_deposit_digest(record, deposit) for deposit in deposits]
-        if set_id != hash_fields("set", record.manifest_digest, recovery_digest, b"".join(digests)):
+        if set_id != compute_part_id(record, entry, draft, digests):
             yield f"the evidence of entry {entry.index} is that of another set"
         for digest, ((header, _), is_exclusive, *_, signature) in zip(
             digests, deposits, strict=True
@@ -154,7 +183,8 @@ def check_sets(history, record):
                 yield f"voter {voter_index} did not sign its deposit"
             if is_exclusive and exposure_count:
                 yield f"the exclusive deposit of voter {voter_index} states an exposure"
-        if (exclusive_count := sum(deposit[1] for deposit in deposits)) < MIN_SET_SIZE:
+        exclusive_count = sum(deposit[1] for deposit in deposits)
+        if exclusive_count < MIN_SET_SIZE and tag != "page":
             yield f"entry {entry.index} has only {exclusive_count} exclusive deposits"
 
 

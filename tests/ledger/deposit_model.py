@@ -5,7 +5,7 @@ It takes signatures as valid, and asserts the safety properties on every accepte
 
 from collections import Counter
 from dataclasses import dataclass, field
-from itertools import combinations
+from itertools import combinations, pairwise
 from math import ceil
 from operator import itemgetter
 
@@ -14,6 +14,8 @@ from ruvera.election.amendments import Amended, AmendmentKind, VotingResumed
 from ruvera.election.deposit_entries import compute_set_id
 
 MIN_SET_SIZE = 10
+# Stands for the ID of the paged set in `sets`, which has its uncounted members.
+PAGED_SET_KEY = b"paged"
 
 
 @dataclass
@@ -31,6 +33,7 @@ class DepositModel:
         self.keys = dict.fromkeys(range(manifest.roll_size), b"")  # Only of voters with a key.
         self.pending: dict[int, ModelDeposit] = {}  # By voter, oldest first.
         self.sets: dict[bytes, dict[int, ModelDeposit]] = {}
+        self.head, self.pages, self.prepared_pages = [], [], []  # Voters of the paged set.
         self.clusters: dict[bytes, list[int]] = {}
         self.counted, self.exposed, self.depositors, self.barred = set(), set(), set(), set()
         self.set_voters = set()  # Of all sets that ever opened.
@@ -80,7 +83,13 @@ class DepositModel:
                 (exclusive if is_exclusive else fallback).append(voter)
         limit, kept_count = self.max_per_kind, self.compute_reserve_size()
         is_all_available = len(exclusive) + len(fallback) == len(self.pending)
-        if len(fallback) > limit and any(map(self.is_exclusive, fallback)):
+        if not self.manifest.has_version_4_rules:
+            limit = (
+                len(self.pending)
+                if self.has_grace_ended and is_all_available and not self.clusters
+                else limit
+            )
+        elif len(fallback) > limit and any(map(self.is_exclusive, fallback)):
             is_all_available = False
         if (has_statements or self.has_grace_ended) and is_all_available and not self.clusters:
             kept_count, covered_count = 0, limit
@@ -114,6 +123,7 @@ class DepositModel:
                 )
             case deposit_entries.DepositsAbandoned():
                 assert self.has_grace_ended and not self.is_total_final and not self.awaits_recovery
+                assert self.head or PAGED_SET_KEY not in self.sets
                 self._abandon_deposits()
             case entries.ClusterOpened():
                 self._open_cluster(entry, verdict)
@@ -122,6 +132,10 @@ class DepositModel:
             case entries.ClusterAborted():
                 voters = self.clusters.pop(entry.cluster_id)
                 self.exposed.update(() if verdict.is_dissolved else voters)
+            case entries.PagePrepared():
+                voters = list(entry.subtotal.voter_indexes)
+                assert voters == self.pages[entry.page_index] and voters not in self.prepared_pages
+                self.prepared_pages.append(voters)
             case entries.SubtotalCommitted():
                 self._count_subtotal(entry.subtotal)
             case Amended():
@@ -207,6 +221,13 @@ class DepositModel:
         assert not set(voters) & (self.set_voters | self.counted | self.reserved)
         self.set_voters.update(voters)
         members = {voter: self.pending.pop(voter) for voter in voters}
+        if len(members) > 2 * self.max_per_kind:
+            self.sets[PAGED_SET_KEY], self.head = members, exclusive[:MIN_SET_SIZE]
+            others = [voter for voter in voters if voter not in self.head]
+            count = ceil(len(others) / (2 * self.max_per_kind))
+            offsets = [index * len(others) // count for index in range(count + 1)]
+            self.pages = [others[start:end] for start, end in pairwise(offsets)]
+            return
         digests = [deposit.summary.digest for deposit in members.values()]
         self.sets[compute_set_id(self.manifest.digest, recovery_digest, digests)] = members
 
@@ -233,11 +254,24 @@ class DepositModel:
         assert not self.is_total_final
         if subtotal.cluster_id in self.sets:
             assert voters == self.sets.pop(subtotal.cluster_id).keys()
+        elif subtotal.cluster_id not in self.clusters:
+            self._count_part(list(subtotal.voter_indexes))
         else:
             assert voters <= set(self.clusters.pop(subtotal.cluster_id))
             assert not voters & (self.set_voters | self.exposed)
             self.pending = {v: item for v, item in self.pending.items() if v not in voters}
         self.counted |= voters
+
+    def _count_part(self, voters):
+        if self.head:
+            assert voters == self.head and sorted(self.prepared_pages) == sorted(self.pages)
+            self.head = []
+        else:
+            self.prepared_pages.remove(voters)
+        for voter in voters:
+            del self.sets[PAGED_SET_KEY][voter]
+        if not self.sets[PAGED_SET_KEY]:
+            del self.sets[PAGED_SET_KEY]
 
     def _apply_amendment(self, entry):
         if entry.kind is AmendmentKind.EXTEND:
@@ -251,6 +285,7 @@ class DepositModel:
         if not self.is_total_final:
             self.exposed |= self.reserved
             self.clusters = {}
+            self.prepared_pages = [] if self.head else self.prepared_pages
             for deposit in self.pending.values():
                 deposit.checks = {}
         self.awaits_recovery = False

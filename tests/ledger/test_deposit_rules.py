@@ -93,7 +93,7 @@ def test_reserve_grows_with_the_fallbacks_only_in_version_4(version, expected_co
     ledger = open_deposit_ledger(1100, version=version)
     deposit_and_check(ledger, range(32))
     deposit_and_check(ledger, range(32, 533), is_exclusive=False)
-    assert ledger.open_set().exclusive_count == expected_count
+    assert sum(item.is_exclusive for item in ledger.open_set().members) == expected_count
 
 
 def test_no_statements_unlock_the_reserve_before_the_grace_ends(ledger):
@@ -204,11 +204,12 @@ def test_full_set_fits_its_entry_and_gives_receipts():
     assert verify_receipt(ledger.manifest, receipt).ballot_count == 1000
 
 
-def test_last_sets_strand_no_deposit_that_exceeds_a_full_set():
-    ledger = open_deposit_ledger(1100)
+@pytest.mark.parametrize(("version", "sizes"), [(4, [495, 10]), (5, [505])])
+def test_last_sets_strand_no_deposit_that_exceeds_a_full_set(version, sizes):
+    ledger = open_deposit_ledger(1100, version=version)
     deposit_and_check(ledger, range(505))
     ledger.end_grace()
-    assert [len(ledger.open_set().members) for _ in range(2)] == [495, 10]
+    assert [len(ledger.open_set().members) for _ in sizes] == sizes
 
 
 def test_opening_needs_attestations_of_its_voters_by_an_honest_server(ledger):
@@ -333,9 +334,14 @@ def test_work_of_an_entry_does_not_grow_with_the_pending_deposits():
     assert count_executed_lines(450) < count_executed_lines(50) + 400
 
 
-@pytest.mark.parametrize(("fallback_count", "is_accepted"), [(490, True), (501, False)])
-def test_false_fallback_checks_cannot_spend_the_reserve_of_a_later_set(fallback_count, is_accepted):
-    ledger = open_deposit_ledger(600)
+@pytest.mark.parametrize(
+    ("version", "fallback_count", "is_accepted"),
+    [(4, 490, True), (4, 501, False), (5, 490, True), (5, 501, True)],
+)
+def test_false_fallback_checks_cannot_spend_the_reserve_of_a_later_set(
+    version, fallback_count, is_accepted
+):
+    ledger = open_deposit_ledger(600, version=version)
     deposit_and_check(ledger, range(20))
     deposit_and_check(ledger, range(20, 20 + fallback_count), is_exclusive=False)
     checks = ledger.create_checks(3, exclusive=range(10), fallback=range(10, 20 + fallback_count))

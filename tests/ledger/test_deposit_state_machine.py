@@ -29,7 +29,7 @@ from ruvera.ledger.effects import apply_entry
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import Phase
 from ruvera.protocol.deposit import compute_deposit_digest
-from tests.ledger.deposit_model import DepositModel
+from tests.ledger.deposit_model import PAGED_SET_KEY, DepositModel
 from tests.ledger.round_follower import verify_random_rounds
 from tests.simulation.harness.disk import run_snapshot_writer
 from tests.support.deposit_ballots import create_test_deposit, create_void_entry
@@ -82,9 +82,12 @@ class ObservedLedger(DepositLedgerBuilder):
         assert state.open_clusters.keys() == model.clusters.keys()
         pending = [(item.voter_index, item.number) for item in deposits.pending.iterate_deposits()]
         assert pending == [(voter, item.number) for voter, item in model.pending.items()]
-        assert {key: item.voter_indexes for key, item in deposits.open_sets.items()} == {
-            key: tuple(members) for key, members in model.sets.items()
-        }
+        items = deposits.open_sets.items()
+        sets = {key: x.voter_indexes for key, x in items if isinstance(x.members, tuple)}
+        if deposits.paged_set:
+            members = sorted(deposits.paged_set.iterate_uncounted())
+            sets[PAGED_SET_KEY] = tuple(item.voter_index for item in members)
+        assert sets == {key: tuple(members) for key, members in model.sets.items()}
         assert deposits.pending.exclusive_count == model.count_exclusive()
         assert deposits.pending.unreserved_exclusive_count == sum(
             map(model.is_exclusive, model.pending.keys() - model.reserved)
@@ -193,6 +196,18 @@ class DepositMachine(RuleBasedStateMachine):
             assert not ledger.append_entry(entry).is_accepted
         assert ledger.commit_set(open_set).is_accepted
 
+    @precondition(lambda self: self.ledger.state.deposits.paged_set)
+    @rule(rng=RANDOMS)
+    def advance_pages(self, rng):
+        ledger, paged_set = self.ledger, self.ledger.state.deposits.paged_set
+        preparation = ledger.create_preparation(rng.randrange(paged_set.page_count))
+        assert not ledger.append_entry(preparation.due_entry).is_accepted
+        ledger.append_entry(preparation)
+        if paged_set.head and rng.random() < 0.5:
+            assert ledger.commit_head().is_accepted
+        for page in list(paged_set.prepared_pages.values())[:1]:
+            assert ledger.append_entry(page.entry).is_accepted == paged_set.are_pages_due
+
     @rule(rng=RANDOMS)
     def open_cluster(self, rng):
         ledger = self.ledger
@@ -233,8 +248,8 @@ class DepositMachine(RuleBasedStateMachine):
         opening = ledger.create_set_opening(trustees)
         if speculative.count_set_members(trustees):
             apply_entry(speculative, opening, entries.Verdict())
-            set_id = list(speculative.deposits.open_sets)[-1]
-            ledger.append_entry(entries.ClusterReassigned(set_id, 0, 1))
+            for set_id in list(speculative.deposits.open_sets)[-1:]:
+                ledger.append_entry(entries.ClusterReassigned(set_id, 0, 1))
             assert ledger.append_entry(opening).is_accepted
 
     @rule(kind=st.sampled_from(AmendmentKind), rng=RANDOMS)
@@ -339,6 +354,8 @@ class DepositMachine(RuleBasedStateMachine):
         ledger.check_deposits()
         while ledger.open_set():
             pass
+        ledger.prepare_pages()
+        ledger.commit_due_pages()
         for open_set in list(deposits.open_sets.values()):
             assert ledger.commit_set(open_set).is_accepted
         if not deposits.is_settled:
@@ -358,8 +375,9 @@ class DepositMachine(RuleBasedStateMachine):
         set_count, ledger.trustees = deposits.set_count, deposits.choose_trustees()
         while open_set := ledger.open_set():
             assert ledger.commit_set(open_set).is_accepted
-        # False fallback checks can keep the reserve locked while several sets are needed.
+        # Under version 4, false fallback checks can lock the reserve while several sets are needed.
         is_locked = deposits.pending.count_available(ledger.trustees).fallback_count > MAX_PER_KIND
+        is_locked &= ledger.manifest.has_version_4_rules
         assert deposits.is_abandoned or deposits.set_count > set_count or is_locked
         if not deposits.is_settled:
             assert ledger.append_entry(ledger.create_abandonment(has_officer=True)).is_accepted
@@ -377,5 +395,5 @@ def test_random_ledgers_follow_the_model(monkeypatch, version):
         database=None,
         suppress_health_check=list(HealthCheck),
     )
-    with patch("ruvera.ledger.deposits.compute_max_deposits_per_kind", lambda _: MAX_PER_KIND):
+    with patch("ruvera.election.limits.MAX_SET_SIZE", 2 * MAX_PER_KIND):
         run_state_machine_as_test(DepositMachine, settings=test_settings)

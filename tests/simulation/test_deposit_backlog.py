@@ -22,7 +22,6 @@ from tests.simulation.harness.observers import list_entries, record_messages
 from tests.support.deposit_ballots import create_test_deposit
 
 RESERVE_SIZE = 12
-NEEDS_PAGES = pytest.mark.xfail(strict=True, reason="K703: the last set has a limit")
 
 
 @pytest.fixture
@@ -209,7 +208,6 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
 
 
 @pytest.mark.usefixtures("full_reserve")
-@NEEDS_PAGES
 def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted(
     election, monkeypatch
 ):
@@ -225,7 +223,6 @@ def test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_cou
 
 @pytest.mark.usefixtures("full_reserve")
 @pytest.mark.parametrize("spread_s", [0.2, 20])
-@NEEDS_PAGES
 def test_members_who_leave_a_queue_that_exceeds_one_set_are_counted(
     election, monkeypatch, spread_s
 ):

@@ -7,7 +7,7 @@ from random import Random
 
 from msgspec import structs
 
-from ruvera.crypto.group import SCALAR_SIZE
+from ruvera.crypto.group import BASE, SCALAR_SIZE, encode_points
 from ruvera.election import deposit_entries, entries
 from ruvera.election.deposit_entries import DepositSummary, sign_trustee_entry
 from ruvera.election.entries import Verdict
@@ -19,9 +19,16 @@ from ruvera.election.limits import (
 )
 from ruvera.election.manifest import MANIFEST_VERSION
 from ruvera.ledger.deposits import OpenSet
+from ruvera.ledger.paged_set import FrozenDeposits
 from ruvera.serialization import encode
 from tests.support.elections import OFFICER_KEY, TestElection, create_test_election
-from tests.support.ledgers import LedgerBuilder, add_statements, open_ledger, sign_as_servers
+from tests.support.ledgers import (
+    LedgerBuilder,
+    add_statements,
+    attest_subtotal,
+    open_ledger,
+    sign_as_servers,
+)
 
 
 class DepositLedgerBuilder(LedgerBuilder):
@@ -94,8 +101,10 @@ class DepositLedgerBuilder(LedgerBuilder):
         return add_statements(self.election, entry, range(self.manifest.fault_limit + 1))
 
     def open_set(self, has_statements: bool = False) -> OpenSet | None:
-        """Return the set that `self.trustees` open, or None if the ledger rejects it."""
+        """Return the set that `self.trustees` open and prepare, or None if that is rejected."""
         verdict = self.append_entry(self.create_set_opening(self.trustees, has_statements))
+        if verdict.is_accepted:
+            self.prepare_pages()
         return list(self.state.deposits.open_sets.values())[-1] if verdict.is_accepted else None
 
     def open_whole_set(self) -> OpenSet | None:
@@ -103,6 +112,34 @@ class DepositLedgerBuilder(LedgerBuilder):
         self.record_deposits(range(self.manifest.roll_size)[-RESERVE_SIZE:])
         self.check_deposits()
         return self.open_set()
+
+    def attest_page(
+        self, page_index: int, subtotal: entries.Subtotal, completion: bytes
+    ) -> entries.PagePrepared:
+        prefix_digest = self.state.deposits.paged_set.page_prefix_digest
+        entry = attest_subtotal(self.election, subtotal, prefix_digest, 0, completion)
+        fields = (subtotal, entry.holders, entry.attestations, 0, completion, prefix_digest)
+        return entries.PagePrepared(page_index, *fields)
+
+    def create_preparation(self, page_index: int) -> entries.PagePrepared:
+        page = self.state.deposits.paged_set.build_page(page_index)
+        subtotal = self.create_subtotal_entry(page.cluster_id, page.voter_indexes).subtotal
+        completion = encode_points([BASE] * self.manifest.release_threshold)
+        return self.attest_page(page_index, subtotal, completion)
+
+    def prepare_pages(self) -> None:
+        """Prepare each open page, if there is a paged set."""
+        paged_set = self.state.deposits.paged_set
+        for page_index in list(paged_set.iterate_open_pages()) if paged_set else ():
+            assert self.append_entry(self.create_preparation(page_index)).is_accepted
+
+    def commit_head(self) -> Verdict:
+        head = self.state.deposits.paged_set.head
+        return self.append_entry(self.create_subtotal_entry(head.cluster_id, head.voter_indexes))
+
+    def commit_due_pages(self) -> None:
+        for page in list(self.state.deposits.due_pages.values()):
+            assert self.append_entry(page.entry).is_accepted
 
     def create_confirmation(self, set_id: bytes, trustee: int) -> deposit_entries.SetConfirmed:
         return self.sign_as_trustee(deposit_entries.SetConfirmed(trustee, set_id))
@@ -112,6 +149,11 @@ class DepositLedgerBuilder(LedgerBuilder):
         return self.sign_as_trustee(deposit_entries.SetReleased(trustee, set_id, partial_sum))
 
     def commit_set(self, open_set: OpenSet) -> Verdict:
+        if isinstance(open_set.members, FrozenDeposits):
+            self.prepare_pages()
+            verdict = self.commit_head()
+            self.commit_due_pages()
+            return verdict
         return self.append_entry(
             self.create_subtotal_entry(open_set.set_id, open_set.voter_indexes)
         )

@@ -361,6 +361,28 @@ def test_limit_restored_set_is_refused_after_a_rival_of_another_dropped_branch(s
     assert trustee.trustee.get_status().refused_set_count == 1
 
 
+@pytest.mark.parametrize("exposed_count", [0, 2])
+def test_exposed_voter_of_a_restored_set_is_no_one_of_the_ten(servers, trustee, exposed_count):
+    """K715: the ledger counts voters 0 to 9, the trustee 2 to 11, and only eight are fresh."""
+    trustee.crash()
+    size = len(servers.ledger.log)
+    servers.record_deposits(range(12))
+    set_id = servers.open_set()
+    restoration = create_restoration(servers.ledger)
+    servers.recover_ledger(size)
+    servers.ledger.resume_voting()
+    size = len(servers.ledger.log)
+    trustee.start()
+    run_set(servers, trustee, [0, 1, *range(20, 30)])
+    servers.truncate_ledger(size)
+    servers.ledger.open_cluster([*range(10, 10 + exposed_count), *range(40, 50)])
+    servers.recover_ledger(len(servers.ledger.log))
+    servers.ledger.resume_voting()
+    assert servers.ledger.append_entry(restoration).is_accepted
+    run_trustee(trustee)
+    assert (set_id in list_signed_sets(servers, SetConfirmed)) == (exposed_count == 0)
+
+
 def test_set_finishes_from_the_trustees_disk_after_the_servers_lose_its_deposits(servers, trustee):
     servers.record_deposits(TEN_VOTERS)
     run_trustee(trustee)

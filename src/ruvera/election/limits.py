@@ -69,6 +69,11 @@ def compute_max_deposits_per_kind(manifest: Manifest) -> int:
     return min(MAX_SET_SIZE, fitting_count) // 2
 
 
+def compute_max_subtotal_size(manifest: Manifest) -> int:
+    """Return how many deposits fit into one subtotal. A larger set has pages."""
+    return 2 * compute_max_deposits_per_kind(manifest)
+
+
 def compute_max_deposit_rate(manifest: Manifest) -> float:
     """Return the deposits a second that all gateways together request: 300 for a yes/no ballot.
 

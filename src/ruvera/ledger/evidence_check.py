@@ -13,7 +13,8 @@ from ruvera.election.entries import SubtotalCommitted
 from ruvera.election.manifest import Manifest, decode_manifest, encode_manifest
 from ruvera.election.parallel import map_in_processes
 from ruvera.election.roll import Roll
-from ruvera.errors import VerificationError
+from ruvera.errors import InvariantError, VerificationError
+from ruvera.ledger.state import ElectionState
 from ruvera.protocol.evidence import (
     decode_draft,
     decode_evidence,
@@ -30,12 +31,23 @@ _decode_manifest_cached = lru_cache(maxsize=1)(decode_manifest)
 
 
 class SubtotalEvidence(NamedTuple):
-    """An accepted subtotal with its unverified evidence."""
+    """An accepted subtotal with its unverified evidence. `verify_evidence` has `is_set_part`."""
 
     ledger_index: int
     election_key: bytes
     entry: SubtotalCommitted
     evidence: bytes
+    is_set_part: bool
+
+
+def build_subtotal_evidence(
+    state: ElectionState, ledger_index: int, entry: SubtotalCommitted, evidence: bytes
+) -> SubtotalEvidence:
+    """Return the item for `entry`, which `state` has accepted at `ledger_index`."""
+    if state.election_key is None:
+        raise InvariantError(f"subtotal {ledger_index} was accepted without an election key")
+    is_set_part = state.deposits.get_set_end_index(entry.subtotal.cluster_id) == ledger_index
+    return SubtotalEvidence(ledger_index, state.election_key.encode(), entry, evidence, is_set_part)
 
 
 # Each subtotal with the amendments of its voters.
@@ -93,7 +105,8 @@ def verify_batch(manifest: Manifest, roll: Roll, batch: EvidenceBatch) -> int:
         electorate = Electorate(roll, AmendmentLog(manifest, amendments))
         with _name_invalid_evidence(item):
             election_key = Point.decode(item.election_key)
-            verify_evidence(manifest, election_key, item.entry.subtotal, item.evidence, electorate)
+            fields = (item.entry.subtotal, item.evidence, electorate, item.is_set_part)
+            verify_evidence(manifest, election_key, *fields)
         verify_evidence_digests(item)
     return sum(len(item.entry.subtotal.voter_indexes) for item, _ in batch)
 

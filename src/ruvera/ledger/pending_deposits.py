@@ -4,9 +4,10 @@ Checked deposits are grouped by everything that decides whether a set may take t
 the groups, whose number depends on the trustee count, and only the deposits that it returns.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from copy import copy
 from enum import StrEnum
+from hashlib import shake_256
 from heapq import merge
 from itertools import islice
 from typing import NamedTuple
@@ -16,6 +17,9 @@ from sortedcontainers import SortedDict, SortedList
 from ruvera.election.deposit_entries import DepositSummary
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.trustee_choice import CheckPattern
+
+# A sum of hashes needs this size, since a shorter one has collisions among subsets.
+CHECKSUM_SIZE = 256
 
 
 class RecordedDeposit(NamedTuple):
@@ -36,6 +40,11 @@ class RecordedDeposit(NamedTuple):
     def summary(self) -> DepositSummary:
         """The fields that a ledger entry states."""
         return DepositSummary(self.voter_index, self.granted_key, self.is_exclusive, self.digest)
+
+    def compute_checksum_term(self) -> int:
+        """Return what this deposit adds to the checksum of the pending deposits."""
+        data = b"ruvera/1/pending-deposit" + self.number.to_bytes(8) + self.digest
+        return int.from_bytes(shake_256(data).digest(CHECKSUM_SIZE))
 
 
 class Check(StrEnum):
@@ -79,6 +88,7 @@ class PendingDeposits:
         self._standings: dict[int, Standing] = {}
         self._checks: dict[int, _Checks] = {}
         self._unreserved_count = 0
+        self._checksum = 0
         # By `is_reserved`: the deposits with `may_be_exclusive`, and those of them that have so
         # many FALLBACK checks that no set can count them as exclusive.
         self._claimed_counts = [0, 0]
@@ -118,6 +128,20 @@ class PendingDeposits:
         """Return the deposit with `number`, if it is pending."""
         deposit: RecordedDeposit | None = self._deposits.get(number)
         return deposit
+
+    def list_deposits(self, numbers: Iterable[int]) -> list[RecordedDeposit]:
+        """Return the pending ones of the deposits with `numbers`."""
+        return list(filter(None, map(self.get_deposit, numbers)))
+
+    def get_ordered_view(self) -> Sequence[RecordedDeposit]:
+        """Return all deposits by number, without copying them."""
+        view: Sequence[RecordedDeposit] = self._deposits.values()
+        return view
+
+    def compute_checksum(self, excluded: Iterable[RecordedDeposit] = ()) -> bytes:
+        """Return a value that identifies the deposits other than the pending ones in `excluded`."""
+        checksum = self._checksum - sum(item.compute_checksum_term() for item in excluded)
+        return (checksum % (1 << 8 * CHECKSUM_SIZE)).to_bytes(CHECKSUM_SIZE)
 
     def iterate_deposits(self, first_number: int = 0) -> Iterator[RecordedDeposit]:
         """Yield the deposits from `first_number` on, oldest first, until the next modification."""
@@ -187,14 +211,22 @@ class PendingDeposits:
         numbers = merge(*(islice(merge(*groups), count) for groups, count in groups_by_kind))
         return [self._deposits[number] for number in numbers]
 
+    def list_unavailable(self, trustees: Iterable[int]) -> list[RecordedDeposit]:
+        """Return the checked deposits that are not available to `trustees`."""
+        exclusive, fallback = self._list_available_groups(tuple(trustees))
+        available_ids = set(map(id, (*exclusive, *fallback)))
+        groups = (item for item in self._groups.values() if id(item) not in available_ids)
+        return self.list_deposits(merge(*groups))
+
     def add_deposit(self, deposit: RecordedDeposit, standing: Standing) -> None:
         """Add an unchecked deposit."""
         self._deposits[deposit.number] = deposit
+        self._checksum += deposit.compute_checksum_term()
         self._index_deposit(deposit.number, standing, None)
 
     def remove_deposit(self, number: int) -> None:
         """Remove a pending deposit."""
-        del self._deposits[number]
+        self._checksum -= self._deposits.pop(number).compute_checksum_term()
         self._unindex_deposit(number)
 
     def set_standing(self, number: int, standing: Standing) -> None:

@@ -7,7 +7,13 @@ from dataclasses import dataclass, field
 from ruvera.consensus.replica import Replica
 from ruvera.crypto.group import Point
 from ruvera.election.electorate import Electorate
-from ruvera.election.entries import SubtotalCommitted, decode_entry, decode_verdict
+from ruvera.election.entries import (
+    Entry,
+    SubtotalCommitted,
+    decode_entry,
+    decode_verdict,
+    get_attested_entry,
+)
 from ruvera.election.identity import ServerIdentity
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll
@@ -104,8 +110,15 @@ class NodeContext:
 
     def read_subtotal_entry(self, ledger_index: int | None) -> SubtotalCommitted | None:
         """Return the entry at `ledger_index` if it is a committed and accepted subtotal."""
+        entry = self._read_accepted_entry(ledger_index)
+        return entry if isinstance(entry, SubtotalCommitted) else None
+
+    def read_attested_entry(self, ledger_index: int | None) -> SubtotalCommitted | None:
+        """Like `read_subtotal_entry`, but also return the subtotal that a PagePrepared stores."""
+        return get_attested_entry(self._read_accepted_entry(ledger_index))
+
+    def _read_accepted_entry(self, ledger_index: int | None) -> Entry | None:
         if ledger_index is None or ledger_index >= self.replica.committed_size:
             return None
         ((payload, verdict),) = self.replica.read_entries(ledger_index, 1)
-        entry = decode_entry(payload) if decode_verdict(verdict).is_accepted else None
-        return entry if isinstance(entry, SubtotalCommitted) else None
+        return decode_entry(payload) if decode_verdict(verdict).is_accepted else None

@@ -31,9 +31,9 @@ class MirrorService:
         return self._transfer.accepts_offers or bool(self._repair.missing_clusters)
 
     def read_evidence(self, ledger_indexes: Iterable[int]) -> tuple[ClusterEvidence, ...]:
-        """Return this server's own copies for the subtotals at `ledger_indexes`, up to a batch."""
+        """Return this server's own copies for the entries at `ledger_indexes`, up to a batch."""
         context = self._context
-        entries = filter(None, map(context.read_subtotal_entry, ledger_indexes))
+        entries = filter(None, map(context.read_attested_entry, ledger_indexes))
         return collect_batch(map(self._read_copy, entries))
 
     def handle_contact(self, token: bytes) -> MirrorDemand:

@@ -14,7 +14,7 @@ def build_deposit_status(state: ElectionState, awaited_trustees: list[str]) -> D
         needs_more_ballots=missing_count > 0,
         missing_ballot_count=missing_count,
         awaited_trustees=awaited_trustees,
-        open_set_count=len(deposits.open_sets),
+        open_set_count=deposits.open_set_count,
         counted_count=deposits.counted_count,
         uncounted_count=deposits.uncounted_count,
         is_abandoned=deposits.is_abandoned,

@@ -83,7 +83,7 @@ class ServerCollector(Collector):
         yield "waiting_deposits", "Pending, or in an open set.", deposits.waiting_count
         yield "exclusive_deposits", "Pending and exclusive.", deposits.pending.exclusive_count
         yield "deposit_reserve", "Exclusive deposits that a set must leave.", RESERVE_SIZE
-        yield "open_sets", "Sets without a subtotal.", len(deposits.open_sets)
+        yield "open_sets", "Sets without a subtotal.", deposits.open_set_count
         yield "set_ballots", "Stored ballots that a set counted.", deposits.counted_count
         yield "late_trustees", "Trustees that leave their work undone.", late_count
         yield "deferred_deposits", "Fallbacks that wait for spare capacity.", deferred_count

@@ -10,7 +10,7 @@ of the ten.
 from collections.abc import Callable, Iterator, Set
 from enum import Enum, auto
 
-from ruvera.election.deposit_entries import SetRestored
+from ruvera.election.deposit_entries import Restoration
 from ruvera.errors import InvariantError
 from ruvera.runtime import Put, Storage, Table
 from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
@@ -18,7 +18,7 @@ from ruvera.serialization import Bytes32, Decoder, Index, Record, encode
 _KEY_PREFIX = b"trustee/set/"
 _RESTORATION_PREFIX = b"trustee/restoration/"
 _SCAN_ROW_COUNT = 256
-_decode_restoration = Decoder[SetRestored](SetRestored, "stored set").decode
+_decode_restoration = Decoder[Restoration](Restoration, "stored set").decode
 
 
 class Eligibility(Enum):
@@ -52,6 +52,10 @@ class ConfirmedSets:
         """Return whether some recorded set has the voter."""
         return voter_index in self._sets_by_voter
 
+    def is_member(self, voter_index: int, set_id: bytes) -> bool:
+        """Return whether the recorded set `set_id` has the voter."""
+        return any(item.set_id == set_id for item in self._sets_by_voter.get(voter_index, ()))
+
     def get_eligibility(self, voter_index: int, resumed_digests: Set[bytes]) -> Eligibility:
         """`resumed_digests` are those of the ledger's recoveries that the officer has confirmed."""
         match self._sets_by_voter.get(voter_index, []):
@@ -62,14 +66,14 @@ class ConfirmedSets:
             case _:
                 return Eligibility.NONE
 
-    def read_restoration(self, set_id: bytes) -> SetRestored:
+    def read_restoration(self, set_id: bytes) -> Restoration:
         """Return the entry that opens the durable set `set_id` again."""
         if (data := self._storage.get(Table.METADATA, _RESTORATION_PREFIX + set_id)) is None:
             raise InvariantError(f"set {set_id.hex()} was stored without its deposits")
         return _decode_restoration(data)
 
     def add_set(
-        self, item: ConfirmedSet, restoration: SetRestored, on_durable: Callable[[], None]
+        self, item: ConfirmedSet, restoration: Restoration, on_durable: Callable[[], None]
     ) -> None:
         """Record `item` with its `restoration`, and call `on_durable` after the fsync."""
 

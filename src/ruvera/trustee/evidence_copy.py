@@ -1,4 +1,4 @@
-"""Copies the evidence of each committed subtotal to a mirror.
+"""Copies the evidence of each committed subtotal and prepared page to a mirror.
 
 Among hundreds of servers, each holds few of the latest subtotals, and a request costs more than its
 content. So requests have a minimum interval, and each asks the holder with the most to send. The
@@ -66,6 +66,7 @@ class EvidenceCopy:
         self._new_indexes: list[int] = []
         self._failed_indexes: list[int] = []
         self._subtotal_count = 0
+        self._page_indexes: set[int] = set()  # The ledger indexes of the queued prepared pages.
         self._request_limit = ConcurrencyLimit(MAX_REQUEST_COUNT)
         self._request_count = 0
         self._state_changed = asyncio.Event()
@@ -73,14 +74,23 @@ class EvidenceCopy:
     def count_missing_subtotals(self) -> int:
         """Return for how many subtotals the evidence is not yet known to be durable."""
         unqueued_count = len(self._ledger.state.subtotal_indexes) - self._subtotal_count
-        return len(self._missing_indexes) + unqueued_count
+        return (
+            len(self._missing_indexes)
+            + unqueued_count
+            + len(self._get_page_indexes() - self._page_indexes)
+        )
 
     def add_new_subtotals(self) -> None:
-        """Queue the subtotals that have been committed since the last call."""
+        """Queue the subtotals and pages that have been committed since the last call."""
         indexes = list(self._ledger.state.subtotal_indexes[self._subtotal_count :])
+        self._subtotal_count += len(indexes)
+        page_indexes = self._get_page_indexes()
+        indexes += sorted(page_indexes - self._page_indexes)
+        # These pages are dropped, or are now among the subtotals.
+        self._missing_indexes -= self._page_indexes - page_indexes
+        self._page_indexes = page_indexes
         self._missing_indexes.update(indexes)
         self._new_indexes += indexes
-        self._subtotal_count += len(indexes)
         self._state_changed.set()
 
     async def fetch_forever(self) -> None:
@@ -98,6 +108,9 @@ class EvidenceCopy:
                     await asyncio.sleep(MIN_REQUEST_INTERVAL_S)
                 else:
                     await (asyncio.sleep(0) if has_read_entries else self._state_changed.wait())
+
+    def _get_page_indexes(self) -> set[int]:
+        return {page.ledger_index for page in self._ledger.state.deposits.prepared_pages.values()}
 
     async def _fetch_new_group(
         self, groups: HolderGroups, sources: list[ServerInfo], entries: Entries
@@ -134,7 +147,9 @@ class EvidenceCopy:
         """Pop up to one batch of `indexes` into `groups`. Return False if none fits."""
         count = min(len(indexes), MAX_EVIDENCE_BATCH_COUNT, self._max_grouped_count - len(groups))
         for _ in range(count):
-            entry = self._ledger.read_subtotal_entry(index := indexes.pop())
+            if (index := indexes.pop()) not in self._missing_indexes:
+                continue
+            entry = self._ledger.read_subtotal_entry(index)
             if read_subtotal_evidence(self._storage, entry) is None:
                 groups.add_entries({index: entry})
             else:

@@ -10,8 +10,13 @@ from typing import NamedTuple
 from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.crypto.hashing import hash_fields
 from ruvera.election.amendments import AmendmentLog
-from ruvera.errors import InvariantError, VerificationError
-from ruvera.ledger.evidence_check import EvidenceBatch, SubtotalEvidence, generate_batches
+from ruvera.errors import VerificationError
+from ruvera.ledger.evidence_check import (
+    EvidenceBatch,
+    SubtotalEvidence,
+    build_subtotal_evidence,
+    generate_batches,
+)
 from ruvera.protocol.evidence import encode_evidence
 from ruvera.runtime import Put, Table
 from ruvera.serialization import Decoder, Index, Record, encode
@@ -103,14 +108,12 @@ class EvidenceVerifier:
                 raise VerificationError(
                     f"the stored evidence of ledger entry {index} is corrupt; restart this program"
                 )
-            if state.election_key is None:
-                raise InvariantError(f"subtotal {index} was accepted without an election key")
             amendment_count = bisect(state.amendment_indexes, index)
             for amendment in state.amendments.entries[len(amendments.entries) : amendment_count]:
                 amendments.append(amendment)
             self._next_ordinal += 1
             evidence = encode_evidence(parts.draft, parts.completion)
-            yield SubtotalEvidence(index, state.election_key.encode(), entry, evidence)
+            yield build_subtotal_evidence(state, index, entry, evidence)
 
     def _read_progress(self) -> _Progress:
         """Return the stored progress, unless it is of another branch or another trustee."""

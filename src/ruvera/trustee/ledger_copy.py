@@ -13,7 +13,13 @@ from ruvera.consensus.messages import LogRecord
 from ruvera.consensus.mirror_slices import LedgerSlice, find_new_checkpoint, get_history
 from ruvera.consensus.store import LedgerStore
 from ruvera.election.checkpoint import Checkpoint
-from ruvera.election.entries import Entry, SubtotalCommitted, Verdict, decode_entry
+from ruvera.election.entries import (
+    Entry,
+    SubtotalCommitted,
+    Verdict,
+    decode_entry,
+    get_attested_entry,
+)
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.ledger.machine import ElectionMachine
@@ -99,9 +105,9 @@ class LedgerCopy:
         return get_history(prove_commit(self.log, holder=0))
 
     def read_subtotal_entry(self, index: int) -> SubtotalCommitted:
-        """Return the entry at `index`, which must be one of `state.subtotal_indexes`."""
+        """Return the subtotal at `index`, or the one that the PagePrepared there stores."""
         (record,) = self.log.read_records(index, index + 1)
-        if not isinstance(entry := decode_entry(record.payload), SubtotalCommitted):
+        if (entry := get_attested_entry(decode_entry(record.payload))) is None:
             raise InvariantError(f"ledger entry {index} is not a subtotal")
         return entry
 

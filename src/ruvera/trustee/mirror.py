@@ -109,7 +109,7 @@ class Mirror:
             ledger_size=state.size,
             ledger_root=checkpoint.root.hex() if checkpoint else None,
             ballot_count=state.ballot_count,
-            subtotal_count=len(state.subtotal_indexes),
+            subtotal_count=len(state.subtotal_indexes) + len(state.deposits.prepared_pages),
             missing_evidence_count=self._evidence.count_missing_subtotals(),
             has_result=state.counts is not None,
             dropped_entry_count=sum(

@@ -94,7 +94,7 @@ class Trustee:
         return TrusteeStatus(
             pending_deposit_count=len(pending),
             checked_deposit_count=len(pending) - pending.count_unchecked(self._context.index),
-            open_set_count=len(open_sets),
+            open_set_count=state.deposits.open_set_count,
             confirmed_set_count=len(self._sets.durable_ids),
             refused_set_count=sum(map(self._decisions.is_set_refused, open_sets)),
             awaited_trustees=tuple(self._overdue_trustees.list_names(state)),

@@ -12,6 +12,7 @@ from ruvera.election.deposit_entries import (
     ConflictReason,
     DepositsRecorded,
     DepositSummary,
+    PagedSetRestored,
     SetConfirmed,
     SetOpened,
     SetReleased,
@@ -22,13 +23,16 @@ from ruvera.election.deposit_entries import (
 from ruvera.election.entries import (
     ClusterAborted,
     ClusterOpened,
+    PagePrepared,
     Recovered,
     SubtotalCommitted,
     Verdict,
     decode_entry,
+    decode_verdict,
 )
 from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import OpenSet
+from ruvera.ledger.paged_set import FrozenDeposits
 from ruvera.node.node import TallyNode
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import (
@@ -71,6 +75,7 @@ class DepositMonitor:
         self.sets: dict[bytes, OpenSet] = {}  # by ID, as they were opened
         self._election = election
         self._manifest = election.manifest
+        self._paged_openings: dict[bytes, bytes] = {}  # by ID, the verdict's `members_digest`
         self._used_values: set[object] = set()
         self._exclusive_store_ids: set[int] = set()
         self._sets_by_voter: dict[int, OpenSet] = {}
@@ -101,11 +106,14 @@ class DepositMonitor:
                 self._check_reservations(index, voters)
             for open_set in node.context.state.deposits.open_sets.values():
                 if open_set.set_id not in self.sets:
+                    if isinstance(open_set.members, FrozenDeposits):
+                        ((_, data),) = node.context.replica.read_entries(open_set.opened_index, 1)
+                        self._paged_openings[open_set.set_id] = decode_verdict(data).members_digest
                     self._check_set(open_set)
 
         node.trustee_service.submit_entry = check_submission
         node.context.machine.subscribe(
-            check_commit, DepositsRecorded, SetOpened, SetConfirmed, ClusterOpened
+            check_commit, DepositsRecorded, SetOpened, PagePrepared, SetConfirmed, ClusterOpened
         )
 
     def check_frame(self, socket: DeviceSocket, frame: Frame) -> None:
@@ -277,7 +285,7 @@ class DepositMonitor:
         entries = [item[1:] for item in self._election.ledger.entries if item[2].is_accepted]
         summaries = tuple(member.summary for member in open_set.members)
         election_key = self._election.fetch_election_key().encode()
-        digest = compute_members_digest(
+        digest = self._paged_openings.get(open_set.set_id) or compute_members_digest(
             self._manifest.digest, election_key, open_set.recovery_digest, summaries
         )
         return any(isinstance(entry, Recovered) for entry, _ in entries) and not any(
@@ -288,7 +296,13 @@ class DepositMonitor:
         """Return whether the ledger has a recovery, and no entry that opens or restores the set."""
         summaries = tuple(member.summary for member in open_set.members)
         return self._is_opening_dropped(open_set) and not any(
-            verdict.is_accepted and isinstance(entry, SetRestored) and entry.deposits == summaries
+            verdict.is_accepted
+            and (
+                isinstance(entry, PagedSetRestored)
+                and entry.recovery_digest == open_set.recovery_digest
+                if open_set.set_id in self._paged_openings
+                else isinstance(entry, SetRestored) and entry.deposits == summaries
+            )
             for _, entry, verdict in self._election.ledger.entries
         )
 

@@ -176,9 +176,11 @@ def check_evidence(election: SimulatedElection, entry: SubtotalCommitted) -> Non
         "evidence on every holder",
     )
     election_key, electorate = election.fetch_election_key(), election.configuration.electorate
+    is_set_part = election.get_state().deposits.is_set(entry.subtotal.cluster_id)
     for stored in dict.fromkeys(read_evidence(host.disk, *key) for host in hosts):
         evidence = encode_evidence(stored.draft, stored.completion)
-        verify_evidence(election.manifest, election_key, entry.subtotal, evidence, electorate)
+        fields = (entry.subtotal, evidence, electorate, is_set_part)
+        verify_evidence(election.manifest, election_key, *fields)
 
 
 def _wait_for_results(election: SimulatedElection, timeout_s: float) -> list[ServerResult]:

@@ -16,7 +16,7 @@ from ruvera.election.deposit_entries import (
     SetRestored,
     compute_fallback_digest,
 )
-from ruvera.election.entries import Recovered
+from ruvera.election.entries import PagePrepared, Recovered
 from ruvera.ledger.deposits import OpenSet
 from ruvera.ledger.state import ElectionState
 from ruvera.node.node import TallyNode
@@ -63,12 +63,14 @@ class RecoveryMonitor:
         def observe_commit(_index, entry, verdict) -> None:
             if verdict.is_accepted and isinstance(entry, Recovered):
                 self._record_recovery(entry, node.context.state)
-            elif verdict.is_accepted and isinstance(entry, SetRestored):
+            elif verdict.is_accepted and isinstance(entry, SetRestored | PagePrepared):
                 self._present_set_ids.update(node.context.state.deposits.open_sets)
             elif verdict.is_accepted and entry.unusable:
                 self._record_deletions(node.context.state)
 
-        node.context.machine.subscribe(observe_commit, Recovered, SetRestored, DepositsChecked)
+        node.context.machine.subscribe(
+            observe_commit, Recovered, SetRestored, PagePrepared, DepositsChecked
+        )
 
     def is_dropped_by_waiver(self, set_id: bytes) -> bool:
         """Return whether the last recovery that dropped the set had waived the trustees."""

@@ -39,6 +39,7 @@ def record_recovery(state: ElectionState, entry: Recovered) -> None:
     # Clearing a fallback check could reopen a total whose root the servers have signed.
     if not state.is_online_total_final:
         state.deposits.pending.clear_checks()
+        state.deposits.reopen_pages(state.recovery_digest)
         for cluster_id, cluster in list(state.open_clusters.items()):
             clusters.end_cluster(state, cluster_id, cluster.reserved_voters, is_exposing=True)
     is_amendable = state.manifest.officer_key is not None and state.grace_ended_index is None

@@ -48,6 +48,9 @@ def judge_grace_ended(state: ElectionState, entry: entries.GraceEnded) -> Verdic
         return Verdict(Rejection.DUPLICATE)
     if state.is_grace_blocked:
         return Verdict(Rejection.AWAITING_OFFICER)
+    # After a waiver, this entry drops all deposits. The total needs those of due pages.
+    if state.is_officer_waived and state.deposits.due_pages:
+        return Verdict(Rejection.WRONG_PHASE)
     if entry.ended_at_ms != convert_to_ms(state.compute_grace_end_s()):
         return Verdict(Rejection.WRONG_TIME)
     return judge_statements(state, entry)

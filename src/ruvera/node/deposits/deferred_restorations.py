@@ -5,8 +5,9 @@ after the resumption, so these entries commit first. No safety rule depends on t
 """
 
 from ruvera.election.amendments import VotingResumed
-from ruvera.election.deposit_entries import SetRestored, compute_set_id
+from ruvera.election.deposit_entries import Restoration
 from ruvera.election.entries import Entry, Verdict, encode_entry
+from ruvera.ledger.rules.deposits import read_members_digest
 from ruvera.node.context import NodeContext
 
 # Over twice a trustee's longest retry delay. It bounds how many servers submit the same set.
@@ -18,15 +19,16 @@ class DeferredRestorations:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        # By set ID: the monotonic time of the last request, and its entry.
-        self._requests: dict[bytes, tuple[float, SetRestored]] = {}
+        # By the set's `members_digest`: the monotonic time of the last request, and its entry.
+        self._requests: dict[bytes, tuple[float, Restoration]] = {}
         context.machine.subscribe(self._handle_resumption, VotingResumed)
 
-    def add_entry(self, entry: SetRestored) -> None:
+    def add_entry(self, entry: Restoration) -> None:
         """Keep `entry`, which the ledger must reject only because voting is paused."""
-        digests = (item.digest for item in entry.deposits)
-        set_id = compute_set_id(self._context.manifest.digest, entry.recovery_digest, digests)
-        self._requests[set_id] = (self._context.runtime.get_monotonic_s(), entry)
+        self._requests[read_members_digest(entry)] = (
+            self._context.runtime.get_monotonic_s(),
+            entry,
+        )
 
     def _handle_resumption(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
         if not verdict.is_accepted:

@@ -2,7 +2,7 @@
 
 from ruvera.api.trustee_messages import DepositDigests
 from ruvera.protocol.frames import Deposit
-from ruvera.serialization import Bytes32, Record, Signature
+from ruvera.serialization import Bytes32, Index, Record, Signature
 
 
 class StoreDeposits(Record, frozen=True, tag="store_deposits"):
@@ -12,11 +12,12 @@ class StoreDeposits(Record, frozen=True, tag="store_deposits"):
 
 
 class StoreSetEvidence(Record, frozen=True, tag="store_set_evidence"):
-    """Asks a holder to verify, store and attest the evidence of an open set."""
+    """Asks a holder to verify, store and attest the evidence of an open set, page or head."""
 
-    set_id: Bytes32
+    cluster_id: Bytes32
     draft: bytes
     completion: bytes
+    page_index: Index | None = None
 
 
 class UploadAttested(Record, frozen=True, tag="upload_attested"):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from ruvera.api.trustee_messages import MAX_DEPOSIT_BATCH_COUNT, SubmissionReply
 from ruvera.consensus.payloads import MAX_PAYLOAD_BYTES
-from ruvera.election.deposit_entries import SetRestored, TrusteeSubmission
+from ruvera.election.deposit_entries import Restoration, TrusteeSubmission
 from ruvera.election.entries import Rejection, encode_entry, try_decode_entry
 from ruvera.election.trustee_key_entries import TrusteeKeyEntry
 from ruvera.ledger.rules import judge_entry
@@ -52,7 +52,7 @@ class TrusteeService:
         verdict = judge_entry(context.state, entry)
         if verdict.is_accepted:
             context.replica.submit(encode_entry(entry))
-        elif isinstance(entry, SetRestored) and verdict.rejection == Rejection.AWAITING_OFFICER:
+        elif isinstance(entry, Restoration) and verdict.rejection == Rejection.AWAITING_OFFICER:
             self._deferred_restorations.add_entry(entry)
         return SubmissionReply(verdict.rejection and str(verdict.rejection))
 

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Sequence
 from math import inf
 
-from ruvera.election.entries import SubtotalCommitted
+from ruvera.election.entries import Entry, PagePrepared, SubtotalCommitted, Verdict
 from ruvera.net.concurrency_limit import ConcurrencyLimit
 from ruvera.node.context import NodeContext
 from ruvera.node.evidence.copies import read_evidence
@@ -45,6 +45,7 @@ class EvidenceRepair:
     proof of a loss: later scans try them again, and mirrors supply them.
 
     The first scan starts at the stored cursor, and every later one at the first subtotal.
+    Each ends with the prepared pages, which the ledger can count without another attestation.
     """
 
     def __init__(self, context: NodeContext, fetcher: EvidenceFetcher) -> None:
@@ -60,6 +61,9 @@ class EvidenceRepair:
         # Down ever since this server started, so it may have been their substitute.
         self._absent_servers: set[int] | None = None
         self._unscanned = range(0)
+        # The ordinals from this one on stand for `_page_indexes`, the ledger indexes of pages.
+        self._first_page_ordinal = 0
+        self._page_indexes: list[int] = []
         self._cursor = ScanCursor(context.storage, SUBTOTAL_CURSOR_KEY)
         self._is_first_scan = True
         # The subtotals at the last tick, whose EvidenceMissing messages have been delivered.
@@ -78,6 +82,7 @@ class EvidenceRepair:
         self._outage_scan_s: float | None = None
         context.runtime.subscribe(EvidenceMissing, self._handle_missing_evidence)
         context.machine.subscribe_subtotals(self._handle_subtotals)
+        context.machine.subscribe(self._handle_page, PagePrepared)
 
     def start(self) -> None:
         """Start the timer."""
@@ -88,7 +93,7 @@ class EvidenceRepair:
         context, fetching_clusters = self._context, self._fetching_clusters
         is_due = cluster_id in self.missing_clusters and cluster_id not in fetching_clusters
         if is_due and len(fetching_clusters) < MAX_UNSTORED_COUNT:
-            entry = context.read_subtotal_entry(context.state.get_cluster_end_index(cluster_id))
+            entry = context.read_attested_entry(context.state.get_evidence_index(cluster_id))
             if entry is not None and has_committed_digests(entry, draft, completion):
                 fetching_clusters.add(cluster_id)
                 self._store_copy(cluster_id, draft, completion)
@@ -116,9 +121,24 @@ class EvidenceRepair:
         for ordinal in self._unscanned[:scan_count]:
             if len(self._fetching_clusters) >= self._fetch_limit.count or get_time_s() >= end_s:
                 return
-            if not self._repair_subtotal(self._context.state.subtotal_indexes[ordinal]):
+            if not self._repair_subtotal(self._get_ledger_index(ordinal)):
                 return
             self._unscanned = self._unscanned[1:]
+
+    def _get_ledger_index(self, ordinal: int) -> int:
+        if ordinal < self._first_page_ordinal:
+            return self._context.state.subtotal_indexes[ordinal]
+        return self._page_indexes[ordinal - self._first_page_ordinal]
+
+    def _start_scan(self, first_ordinal: int) -> None:
+        state = self._context.state
+        self._first_page_ordinal = len(state.subtotal_indexes)
+        self._page_indexes = [page.ledger_index for page in state.deposits.prepared_pages.values()]
+        self._unscanned = range(first_ordinal, self._first_page_ordinal + len(self._page_indexes))
+        # A recovery or an abandonment drops prepared pages.
+        self.missing_clusters.difference_update(
+            [item for item in self.missing_clusters if state.get_evidence_index(item) is None]
+        )
 
     def _start_due_scan(self, now_s: float) -> None:
         self._outage_scan_s = None
@@ -131,7 +151,7 @@ class EvidenceRepair:
             if self._is_first_scan and not self.missing_clusters:
                 first_ordinal = self._cursor.read_count(state, len(state.subtotal_indexes))
             self._is_first_scan = False
-            self._unscanned = range(first_ordinal, len(state.subtotal_indexes))
+            self._start_scan(first_ordinal)
 
     def _advance_cursor(self) -> None:
         state = self._context.state
@@ -155,7 +175,7 @@ class EvidenceRepair:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
         elif now_s >= self._outage_scan_s and self._scan_times_s and not self._unscanned:
             self._outage_scan_s = now_s + RESCAN_DELAY_S
-            self._unscanned = range(len(context.state.subtotal_indexes))
+            self._start_scan(0)
 
     def _handle_subtotals(self, entries: Sequence[SubtotalCommitted]) -> None:
         """Have a holder check its copy, since only an attestation shows that it was sent one.
@@ -169,9 +189,13 @@ class EvidenceRepair:
             ):
                 runtime.send(runtime.server_index, EvidenceMissing(entry.subtotal.cluster_id))
 
+    def _handle_page(self, _index: int, entry: Entry, verdict: Verdict) -> None:
+        if verdict.is_accepted and isinstance(entry, PagePrepared):
+            self._handle_subtotals([entry.due_entry])
+
     def _handle_missing_evidence(self, sender: int, message: EvidenceMissing) -> None:
         context = self._context
-        index = context.state.get_cluster_end_index(message.cluster_id)
+        index = context.state.get_evidence_index(message.cluster_id)
         if (
             sender != context.runtime.server_index
             or index is None
@@ -219,7 +243,7 @@ class EvidenceRepair:
     def _repair_subtotal(self, index: int) -> bool:
         """Return False if its fetch must wait, since it could exceed MAX_CONCURRENT_FETCH_BYTES."""
         context = self._context
-        if (entry := context.read_subtotal_entry(index)) is None:
+        if (entry := context.read_attested_entry(index)) is None:
             return True
         if not self._is_holder(entry):
             self.missing_clusters.discard(entry.subtotal.cluster_id)

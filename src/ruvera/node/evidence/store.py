@@ -247,7 +247,9 @@ class EvidenceStore:
             return
         if isinstance(entry, ClusterAborted):
             # A cluster can be adopted under a later set's ID, and then shares that set's keys.
-            if not self._context.state.deposits.is_set(entry.cluster_id):
+            # The ledger does not know the IDs of open pages.
+            deposits = self._context.state.deposits
+            if not deposits.is_set(entry.cluster_id) and deposits.paged_set is None:
                 self._end_cluster(entry.cluster_id, ())
         elif isinstance(entry, ClusterReassigned):
             self._retry_deferred([entry])

@@ -58,6 +58,10 @@ class LedgerEvents:
                 self._driver.advance_voters(summary.voter_index for summary in entry.deposits)
             case deposit_entries.DepositVoided():
                 self._driver.advance_voters([entry.voter_index])
+            case deposit_entries.SetOpened() | deposit_entries.PagedSetRestored() if (
+                self._context.state.deposits.paged_set
+            ):
+                self._driver.advance_casts(self._casts.by_session.values())
             case deposit_entries.SetOpened() | deposit_entries.SetRestored():
                 *_, open_set = self._context.state.deposits.open_sets.values()
                 self._driver.advance_voters(open_set.voter_indexes)
