@@ -7,7 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from ruvera.crypto.group import BASE, encode_points
+from ruvera.crypto.group import BASE, IDENTITY, encode_points
 from ruvera.election.deposit_entries import (
     MAX_CHECK_COUNT,
     PagedSetRestored,
@@ -127,6 +127,14 @@ def test_preparation_needs_the_deposits_of_its_page_and_attestations(ledger):
     ):
         assert get_rejection(ledger, forgery) == "verification_failed"
     assert get_rejection(ledger, entry) is None
+
+
+def test_commitments_of_pages_may_cancel_out(ledger):
+    for page_index, point in enumerate([BASE, IDENTITY - BASE, IDENTITY]):
+        subtotal = ledger.create_preparation(page_index).subtotal
+        entry = ledger.attest_page(page_index, subtotal, encode_points([point] * 2))
+        assert get_rejection(ledger, entry) is None
+    assert ledger.state.deposits.paged_set.head.page_commitments == encode_points([IDENTITY] * 2)
 
 
 def test_set_has_no_id_and_no_head_until_all_pages_are_prepared(ledger):

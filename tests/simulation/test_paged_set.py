@@ -7,8 +7,10 @@ from ruvera.api.evidence_batches import read_subtotal_evidence
 from ruvera.election import entries
 from ruvera.election.deposit_entries import PagedSetRestored
 from ruvera.election.limits import RESERVE_SIZE
+from ruvera.node.deposits.messages import StoreSetEvidence
 from ruvera.node.deposits.set_assembler import SetAssembler
 from ruvera.node.deposits.set_opener import SetOpener
+from ruvera.node.deposits.set_verifier import SetVerifier
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.runtime import DeleteRange, Table
 from ruvera.trustee.decisions import Decisions
@@ -113,6 +115,21 @@ def test_set_survives_the_loss_of_the_leader_and_its_disk(election, step):
     election.crash_server(leader)
     election.world.hosts[leader].wipe_disk()
     assert_exact_tally(election)
+
+
+def test_holder_verifies_only_the_current_pages(election, monkeypatch):
+    monkeypatch.setattr(SetAssembler, "_advance_assembly", lambda *_: None)
+    election.wait_until(lambda: election.get_state().deposits.paged_set, 120, "opening")
+    election.world.run_for(1)
+    verified_indexes, paged_set = [], election.get_state().deposits.paged_set
+    monkeypatch.setattr(
+        SetVerifier, "verify_draft", lambda _, part, *__: verified_indexes.append(part.page_index)
+    )
+    for index in range(PAGE_COUNT + 1):
+        message = StoreSetEvidence(paged_set.build_page(index).cluster_id, b"", b"", index)
+        election.world.hosts[0].runtime.send(1, message)
+    election.world.run_for(1)
+    assert verified_indexes == [0, 1]
 
 
 def test_due_pages_need_no_trustee(election):
