@@ -35,10 +35,6 @@ class KeyElection(StandingElection):
     has_trustee_key = True
 
 
-class LeavingElection(StandingElection):
-    """Its members leave, so the gateways record their fallbacks before the close."""
-
-
 @pytest.fixture
 def election(request, monkeypatch):
     """Twelve members deposit exclusively, and the gateways then admit no cast."""
@@ -48,13 +44,8 @@ def election(request, monkeypatch):
         election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE, 1, rtt_ms=70.0))
         election.world.run_for(3)
         limit_capacity(election, monkeypatch, 0)
-        if isinstance(election, LeavingElection):
-            election.add_leaving_devices(FALLBACK_COUNT, spread_s=5, rtt_ms=70.0)
-            pending, count = election.get_state().deposits.pending, len(election.devices)
-            election.wait_until(lambda: len(pending) == count, 60, "fallbacks")
-        else:
-            election.add_devices(FALLBACK_COUNT, spread_s=5, rtt_ms=70.0)
-            election.world.run_for(12)
+        election.add_devices(FALLBACK_COUNT, spread_s=5, rtt_ms=70.0)
+        election.world.run_for(12)
         election.schedule_close(1)
         yield election
 
@@ -86,6 +77,15 @@ def wait_for_recovery(election):
 def start_trustees(election):
     for trustee in election.trustees:
         trustee.start()
+
+
+def record_fallbacks(election):
+    """Have the gateways record the fallbacks that they hold until the last part of the grace."""
+    for node in election.list_honest_nodes():
+        for device in election.devices:
+            node.gateway._driver.backlog.release_deposit(device.row.voter_index)
+    election.world.run_for(3)
+    assert len(election.get_state().deposits.pending) == len(election.devices)
 
 
 def hold_prepared_pages(election, monkeypatch):
@@ -224,11 +224,11 @@ def test_recovery_from_mirrors_prepares_the_pages_again(election, monkeypatch):
     assert not any(x.mirror.get_status().missing_evidence_count for x in election.trustees)
 
 
-@pytest.mark.parametrize("election", [LeavingElection], indirect=True)
 @pytest.mark.parametrize("has_grace_ended", [False, True])
 def test_released_set_that_a_recovery_dropped_is_restored(election, monkeypatch, has_grace_ended):
     with monkeypatch.context() as patch:
         patch.setattr(SetOpener, "_submit_if_due", lambda *_: None)
+        record_fallbacks(election)
         if has_grace_ended:
             election.wait_until(lambda: election.get_state().grace_ended_index, 90, "grace end")
         election.world.run_for(2)
@@ -243,10 +243,9 @@ def test_released_set_that_a_recovery_dropped_is_restored(election, monkeypatch,
     assert len(list_entries(election, PagedSetRestored)) == len(election.deposits.sets) == 1
 
 
-@pytest.mark.parametrize("election", [LeavingElection], indirect=True)
 def test_waiver_of_the_officer_counts_due_pages(election, monkeypatch):
     """Only a restored set has due pages before the end of the grace."""
-    election.world.run_for(2)
+    record_fallbacks(election)
     snapshots = create_snapshots(election)
     with monkeypatch.context() as patch:
         patch.setattr(SetAssembler, "_submit_due_pages", lambda *_: None)

@@ -1,0 +1,38 @@
+# The last set has pages
+
+A cap on a set made the reserve an estimate, and [proven deposits stayed uncounted](../bugs/k703-fallbacks-beyond-one-set.md). The cap exists because a subtotal's evidence must fit into 4 MiB.
+
+## Options
+
+All but the first two were only reasoned about. Models designed, prototyped and reviewed them.
+
+| Option | Verdict |
+| --- | --- |
+| Only the last set has pages | Chosen. Voting never meets a large opening, and every earlier set fits into `set_restored`. |
+| Every set may have pages | Prototyped. It has the same invariant, but its opening took 0.48 s to append and 0.45 s to commit for 100,000 deposits. From about 250,000, each leader could be deposed before replicating it. |
+| Admission control | It moves the loss to members who leave unproven. A burst of 2,500 casts a second exhausts one set's headroom in 0.4 s, or 0.14 s for the reference ballot. A refused device that has dealt is exposed and uncovered. |
+| Promoting fallbacks to exclusive | It cannot count exposed members. A malicious majority could hide a peer sum, and have those voters and one target summed as a set. |
+| One large subtotal | For 100,000 deposits, its entry and every receipt would have 2 MB, and its evidence 1.1 GB. |
+| Evidence attached to `deposits_recorded` | Replication, fragments and the export would need a second kind of evidence, also for superseded fallbacks. |
+| A larger cap or reserve | It only moves the threshold. |
+
+Pages need no new masks, since they sum only the public pads. Heads and pages are ordinary subtotals, so receipts, devices and the export are unchanged.
+
+## What the prototype got wrong
+
+| Fault | Rule |
+| --- | --- |
+| Over `f` servers counted a page's evidence in a peer cluster. True counts of (30, 10) became (0, 40), and the record verified. | The auditor and the trustees accept a page or a head only where their replay counted it in a set. |
+| After the officer's waiver, servers submitted no due page, and the close hung. | Due pages are always submitted. After a waiver, the end of the grace waits for them. |
+| After three disks were replaced, two of four pages were counted without evidence. | Repairs and mirrors cover prepared pages. A recovery reopens them, and their attestations name the recovery digest, so that old ones cannot be replayed. |
+| Trustees reported all 112 deposits of a dropped last set as unusable. | `paged_set_restored`, and no checks meanwhile. |
+
+## Choices beyond the review
+
+- **Pages are prepared in any order**, not along a hash chain. Several servers then work at once, and the last entry hashes only the page IDs.
+- **The ledger checks a restoration by a checksum**, a sum of hashes of the pending deposits that it keeps current. The review left that comparison to the submitting trustee. One malicious trustee could then freeze other deposits, under an ID that the others refuse.
+  The checksum also lets an entry exclude up to 1,000 deposits that the set lacks, so one late member or dropped void costs nothing.
+- **A restoration may precede the end of the grace.** The first version waited for it. After the resumption, one member who voted again with peers would then have made the whole set unrestorable.
+- **Holders verify only the first open pages**, at most eight. A malicious server could otherwise make each keep 4 MiB for every page.
+
+A paged set whose deposits a recovery has dropped too cannot be restored, unlike a small one: no entry can list them.
