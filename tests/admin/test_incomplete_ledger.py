@@ -1,5 +1,6 @@
 """The officer's commands on a ledger that a rollback, a recovery or a replay has changed."""
 
+from multiprocessing import get_context
 from pathlib import Path
 
 import pytest
@@ -71,6 +72,23 @@ def test_reminder_list_waits_until_dropped_amendments_are_restored(election):
     assert "the ledger lacks amendments" in election.run_command(command, 1).stderr
     election.run_command("amend resume")
     assert "11 non-voters" in election.run_command(command).stdout
+
+
+def test_reminder_list_has_a_member_who_is_reissued_while_it_is_written(election, monkeypatch):
+    def reissue_and_get_flags(_source, index_count):
+        process = get_context("fork").Process(
+            target=election.run_command, args=["amend reissue A1"]
+        )
+        process.start()
+        process.join(60)
+        assert process.exitcode == 0
+        return bytes(index_count)
+
+    monkeypatch.setattr(
+        "ruvera.cli.ledger_source._ServerLedger.get_voted_flags", reissue_and_get_flags
+    )
+    result = election.run_command("helpdesk non-voters --output list.csv")
+    assert "12 non-voters" in result.stdout and not result.stderr
 
 
 def replay_refused_reissue(election, monkeypatch):

@@ -3,7 +3,7 @@
 import csv
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from io import TextIOWrapper
@@ -33,6 +33,7 @@ from ruvera.election.credentials import (
     parse_code,
     read_voter_index,
 )
+from ruvera.election.files import lock_path
 from ruvera.election.manifest import Manifest
 from ruvera.election.roll import Roll, verify_membership
 from ruvera.errors import InputError, RuveraError
@@ -193,6 +194,7 @@ class CodesFile:
         options = read_import_options(path, self._first_row.code)
         self.identity_rule = IdentityRule(options.case_sensitive_ids if options else None)
         self._member_count = options.member_count if options else 0
+        self._frozen_rows: list[CodeRow] | None = None
         self._has_import_options = options is not None
 
     @cached_property
@@ -329,13 +331,27 @@ class CodesFile:
         """Delete the staged row, whose amendment can no longer commit."""
         self._amendments_file.discard_content()
 
+    @contextmanager
+    def freeze_amendments(self, on_contention: Callable[[], None]) -> Iterator[None]:
+        """Keep `ruvera amend` waiting, and ignore its later rows from now on.
+
+        The rows then match the ledger's amendments that are fetched in this context.
+        """
+        with lock_path(self.path.resolve().parent, on_contention):
+            self._frozen_rows = self._read_amended_rows()
+            yield
+
+    def _read_amended_rows(self) -> list[CodeRow]:
+        path = self.amendments_path
+        return [row for _, row in self._read_part(path)] if path.exists() else []
+
     def _apply_amendments(self, rows: Iterable[CodeRow]) -> Iterator[CodeRow]:
         fold_id = self.identity_rule.fold_id
         latest_rows: dict[str, CodeRow] = {}
-        if self.amendments_path.exists():
-            for _, row in self._read_part(self.amendments_path):
-                key = fold_id(row.cells[0])
-                latest_rows[key] = CodeRow(row.cells, True, latest_rows.get(key))
+        frozen_rows = self._frozen_rows
+        for row in self._read_amended_rows() if frozen_rows is None else frozen_rows:
+            key = fold_id(row.cells[0])
+            latest_rows[key] = CodeRow(row.cells, True, latest_rows.get(key))
         for row in rows:
             if latest_row := latest_rows.pop(fold_id(row.cells[0]), None):
                 [*latest_row.iterate_versions()][-1].previous = row

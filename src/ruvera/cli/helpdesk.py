@@ -82,6 +82,10 @@ def look_up_member(
         raise failure
 
 
+def _report_contention() -> None:
+    click.echo("Waiting for a `ruvera amend` command that uses these files", err=True)
+
+
 def _open_checked_source(manifest: Manifest, record_path: Path | None) -> LedgerSource:
     if record_path is None:
         detect_rollback(manifest)
@@ -128,7 +132,8 @@ def export_non_voters(
         require_no_rollback(manifest, "the non-voters are known")
         # Like a mailing, the list must omit the members whose withdrawal a recovery has dropped.
         history = open_history(manifest)
-        query_api(manifest, None, lambda api: fetch_complete_amendments(api, log, history))
+        with codes.freeze_amendments(_report_contention):
+            query_api(manifest, None, lambda api: fetch_complete_amendments(api, log, history))
     flags = source.get_voted_flags(log.index_count)
     interrupt_on_termination()
     paths, counts = write_non_voters(codes, log, flags, output_path, includes_codes=with_codes)
