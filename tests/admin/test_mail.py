@@ -54,8 +54,8 @@ def set_voted_flags(election, monkeypatch, flags_by_id):
     for member_id, flag in flags_by_id.items():
         flags[read_voter_index(election.imported_codes[member_id])] = flag
 
-    async def fetch_voted_flags(*_arguments):
-        return bytes(flags)
+    async def fetch_voted_flags(_api, index_count, first_index=0):
+        return bytes(flags[first_index:index_count])
 
     for module in "admin.mail.ledger_view", "cli.ledger_source":
         monkeypatch.setattr(f"ruvera.{module}.fetch_voted_flags", fetch_voted_flags)
@@ -533,3 +533,11 @@ def test_letters_file_of_all_members_is_refused_as_the_codes_file(create_electio
     [path] = Path(FIRST).glob("mail-*/invitation-letters.csv")
     command = f"amend reissue M1 --election {FIRST}/election --codes {path}"
     assert "is an export" in election._run_command(command, 1).stderr
+
+
+def test_member_whose_deposit_is_missing_is_reminded(election, monkeypatch):
+    set_voted_flags(election, monkeypatch, {"M1": VotedFlag.MISSING})
+    monkeypatch.setattr("ruvera.cli.ledger_source._ServerLedger.get_receipts", lambda *_: [None])
+    assert "voted: unknown; a ballot was" in election.run_command("helpdesk lookup M1").stdout
+    election.run_command("helpdesk non-voters --output list.csv")
+    assert get_address(1) in Path("list.csv").read_text()

@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from ruvera.api.officer_responses import VotedFlag
+from ruvera.api.voted_flags import compute_voted_flags
 from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.errors import VerificationError
 from ruvera.ledger.deposits import UncountedReason
@@ -11,7 +13,7 @@ from ruvera.node.lobby.exclusive_requests import ExclusiveRequests
 from ruvera.node.lobby.traffic import TrafficMeter
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election
-from tests.simulation.harness.gateways import RawDevice, create_open
+from tests.simulation.harness.gateways import RawDevice, create_open, restrict_gateways
 from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.recovery_steps import create_snapshots, recover_from_snapshots
 from tests.simulation.harness.uncounted_voters import compute_promised_stay_s
@@ -220,3 +222,113 @@ def test_limit_loss_of_the_leaders_region_delays_proofs_but_costs_no_deposit(ele
         election.crash_server(host.index, is_power_loss=True)
     world.run_for(10)
     assert all(election.get_state().has_deposit(device.row.voter_index) for device in devices)
+
+
+def test_servers_rely_on_no_deposit_of_a_cold_start_before_they_have_found_it(election):
+    """K708: a mirror restores entries without a recovery, and later members made fallbacks."""
+    election.schedule_close(600)
+    add_depositors(election, 12)
+    election.world.run_for(10)
+    lose_deposits_on_servers(election)
+    for node in election.list_honest_nodes():
+        assert node.deposits.recorder.get_proof_index(0) is None
+        assert node.context.count_usable_reserve() == 0
+    election.wait_for_devices(election.add_leaving_devices(15, spread_s=0.5, rtt_ms=70.0))
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().grace_ended_index, 150, "end of the grace")
+    run_only_trustees(election, range(4))
+    election.wait_until(lambda: election.get_state().counts, 400, "result")
+    assert election.get_state().ballot_count == 15
+
+
+def test_running_server_relies_on_no_deposit_that_it_learns_from_a_later_term(election):
+    leader = election.find_leader()
+    follower = (leader + 1) % 5
+    node = election.world.hosts[follower].program
+    election.world.isolate_servers([follower])
+    with restrict_gateways(election, set(range(5)) - {follower}):
+        election.world.run_for(5)
+        add_depositors(election, 12)
+    for host in election.world.hosts:
+        host.program.deposits.table.erase_all()
+    election.world.run_for(1)
+    election.crash_server(leader)
+    election.world.hosts[leader].start()
+    election.world.heal_partitions()
+    election.wait_until(lambda: node.context.state.deposits.waiting_count == 12, 60, "entries")
+    assert all(node.deposits.recorder.get_proof_index(voter) is None for voter in range(12))
+    assert node.context.count_usable_reserve() == 0
+
+
+def test_server_with_an_empty_disk_proves_a_deposit_once_it_has_its_copy(election):
+    add_depositors(election, 12)
+    host = election.world.hosts[(election.find_leader() + 1) % 5]
+    host.wipe_disk()
+    host.start()
+    election.wait_until_open()
+    election.world.run_for(2)
+    assert host.program.deposits.recorder.get_proof_index(0) is not None
+    assert host.program.context.count_usable_reserve() == 12
+
+
+def test_returning_members_who_choose_again_restore_their_deposits(election):
+    """K709: the new cast erased the last copy."""
+    election.schedule_close(900)
+    devices = add_depositors(election, 10, leave_after_s=None)
+    election.wait_for_devices(devices)
+    lose_deposits_on_servers(election)
+    election.cast_again(devices)
+    election.world.run_for(10)
+    assert_all_counted(election)
+
+
+@pytest.mark.parametrize("bottleneck", ["search", "upload"])
+def test_one_trustee_supplies_a_backlog_that_outlasts_the_denials(
+    election, monkeypatch, bottleneck
+):
+    """K710: the other trustees reported the deposits that had not arrived yet as unusable."""
+    election.schedule_close(900)
+    run_only_trustees(election, (0,))
+    add_depositors(election, 10)
+    for _ in range(5):
+        add_depositors(election, 8)
+    election.world.run_for(10)
+    run_only_trustees(election, ())
+    monkeypatch.setattr("ruvera.trustee.deposit_copy.MAX_DENIAL_COUNT", 4)
+    if bottleneck == "search":
+        monkeypatch.setattr("ruvera.node.deposits.copier.compute_max_batch_size", lambda _: 1)
+    else:
+        monkeypatch.setattr("ruvera.trustee.deposit_upload.DEPOSIT_BATCH_BYTES", 1)
+    lose_deposits_on_servers(election)
+    run_only_trustees(election, range(4))
+    election.world.run_for(120)
+    assert not finish_election(election)
+    assert election.list_set_voters() == list(range(50))
+
+
+def test_deposits_that_no_server_has_do_not_starve_the_search(election, monkeypatch):
+    add_depositors(election, 12)
+    lose_deposits_on_servers(election)
+    add_depositors(election, 1)
+    monkeypatch.setattr("ruvera.node.deposits.copier.compute_max_batch_size", lambda _: 1)
+    monkeypatch.setattr("ruvera.node.deposits.copier.SEARCH_INTERVAL_S", 0.5)
+    host = election.world.hosts[(election.find_leader() + 1) % 5]
+    host.wipe_disk()
+    host.start()
+    election.wait_until_open()
+    election.world.run_for(20)
+    assert host.program.deposits.recorder.get_proof_index(12) is not None
+
+
+def test_helpdesk_is_not_told_of_a_deposit_whose_shares_are_lost(election):
+    """L4: the flags showed only the ledger."""
+
+    def list_flags():
+        node = election.list_honest_nodes()[0]
+        may_be_lost = node.deposits.copier.may_be_lost
+        return list(compute_voted_flags(node.context.state, range(2), may_be_lost))
+
+    add_depositors(election, 1)
+    assert list_flags() == [VotedFlag.DEPOSITED, VotedFlag.NONE]
+    lose_deposits_on_servers(election)
+    assert list_flags() == [VotedFlag.MISSING, VotedFlag.NONE]

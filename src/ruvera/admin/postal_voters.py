@@ -15,6 +15,7 @@ from ruvera.admin.member_list import MemberList, ReadOptions, open_member_list
 from ruvera.admin.row_parser import remove_number_format
 from ruvera.admin.row_store import decode_row
 from ruvera.admin.row_warnings import MAX_LISTED_ROWS
+from ruvera.api.officer_responses import VotedFlag
 from ruvera.client.amendments import RETRY_DELAY_S, AmendmentRejectedError
 from ruvera.client.api import ApiClient
 from ruvera.client.electorate_queries import fetch_voted_flags
@@ -162,7 +163,7 @@ def mark_postal_voters(
         online_flags.update(
             (voter, flag)
             for voter in candidates
-            if (flag := flags[voter - candidates[0]]) in ONLINE_VOTE_FLAGS
+            if (flag := flags[voter - candidates[0]]) in ONLINE_VOTE_FLAGS | {VotedFlag.MISSING}
         )
         remaining[:voter_count] = [
             voter

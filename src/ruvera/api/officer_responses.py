@@ -50,12 +50,16 @@ class AbandonmentConsent(Struct, frozen=True):
 
 
 class VotedFlag(IntEnum):
-    """A set may still count the last deposit of a DEPOSITED voter, but not of an UNCOUNTED one."""
+    """A set may still count the last deposit of a DEPOSITED voter, but not of an UNCOUNTED one.
+
+    The ledger lists a deposit of a MISSING voter, but the server has not found its shares.
+    """
 
     NONE = 0
     COUNTED = 1
     DEPOSITED = 2
     UNCOUNTED = 3
+    MISSING = 4
 
 
 class VotedPage(Struct, frozen=True):

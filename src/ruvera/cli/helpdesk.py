@@ -104,6 +104,11 @@ def _describe_vote(
         answer = "deposited; the ballot waits to be counted, and has no receipt yet"
     elif source.get_receipts([voter_index])[0]:
         answer = "yes, the ballot is counted"
+    elif flag is VotedFlag.MISSING:
+        answer = (
+            "unknown; a ballot was deposited, but the servers have not found it. The member should "
+            "vote again, on the same device if possible"
+        )
     elif flag is VotedFlag.UNCOUNTED:
         answer = f"no; a ballot was deposited, but is not counted (code: {status.value})"
     else:

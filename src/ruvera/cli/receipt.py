@@ -169,6 +169,11 @@ def _report_deposit(voter_index: int, flag: VotedFlag, *, is_count_final: bool) 
             f"no receipt yet: a ballot of voter {voter_index} is deposited, and is saved once it "
             "has a receipt. Repeat this command later; `ruvera status` shows what deposits wait for"
         )
+    if flag is VotedFlag.MISSING:
+        raise RuveraError(
+            f"no receipt: a ballot of voter {voter_index} was deposited, but the servers have not "
+            "found it. Vote again while voting is open, on the same device if possible"
+        )
     if flag is VotedFlag.UNCOUNTED:
         advice = "The count is final" if is_count_final else "Vote again if voting is still open"
         raise RuveraError(

@@ -81,7 +81,13 @@ def _find_agreed_flags(required_count: int, pages: list[VotedPage]) -> bytes | N
     @cache
     def find_agreed_flag(flags: tuple[int, ...]) -> int | None:
         # Honest servers may differ, and then the latest state wins.
-        candidates = (VotedFlag.COUNTED, VotedFlag.DEPOSITED, VotedFlag.UNCOUNTED, VotedFlag.NONE)
+        candidates = (
+            VotedFlag.COUNTED,
+            VotedFlag.DEPOSITED,
+            VotedFlag.MISSING,
+            VotedFlag.UNCOUNTED,
+            VotedFlag.NONE,
+        )
         return next((flag for flag in candidates if flags.count(flag) >= required_count), None)
 
     agreed_flags = list(map(find_agreed_flag, zip(*(page.flags for page in pages), strict=False)))

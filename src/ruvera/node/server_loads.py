@@ -7,7 +7,7 @@ up to half an interval early if another message goes to its receiver, which save
 See journal/decisions/load-shedding.md.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from heapq import nlargest
 from itertools import islice
 from math import inf
@@ -41,6 +41,8 @@ MAX_REPORTS_PER_TICK = 3
 MIN_STALL_S = PEER_TIMEOUT_S / 2
 STALL_MEMORY_S = 30 * PEER_TIMEOUT_S
 BACKLOG_MEMORY_S = 3 * PEER_TIMEOUT_S
+# A backlog counts until its sender withdraws it. Only a stopped server is silent for this long.
+BACKLOG_LIFETIME_S = STALL_MEMORY_S
 
 
 class LoadReport(Record, frozen=True, tag="load_report"):
@@ -81,6 +83,7 @@ class ServerLoads:
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
     one that a quarter of the servers and more than f reach. `has_stalls` follows the same rule.
     `has_backlog` pauses the grace, so it needs a majority of all servers, as the clocks do.
+    It does not depend on how late any server's ticks are.
     """
 
     def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
@@ -98,6 +101,10 @@ class ServerLoads:
         )
         # Each report that is not idle, with its expiry.
         self._reports: dict[int, tuple[LoadReport, float]] = {}
+        # The expiry of each server's backlog, which outlives its report.
+        self._backlog_expiries_s: dict[int, float] = {}
+        self._has_own_backlog: Callable[[], bool] = lambda: False
+        self._last_sample_s = runtime.get_monotonic_s()
         self._loads: dict[int, float] = {}
         self._weights: dict[int, float] = {}
         # Advances by `server_count` in one interval of reporting.
@@ -170,6 +177,10 @@ class ServerLoads:
             self.has_stalls = True
             self._stall_expiry_s = self._runtime.get_monotonic_s() + STALL_MEMORY_S
 
+    def set_backlog_source(self, has_backlog: Callable[[], bool]) -> None:
+        """Have each sample ask `has_backlog` whether to call `record_backlog`."""
+        self._has_own_backlog = has_backlog
+
     def record_backlog(self) -> None:
         """Record that casts or deposits wait for this server's capacity."""
         self._backlog_expiry_s = self._runtime.get_monotonic_s() + BACKLOG_MEMORY_S
@@ -178,11 +189,22 @@ class ServerLoads:
         """Record this server's smoothed measurements, and send the reports that are due."""
         runtime, now_s = self._runtime, self._runtime.get_monotonic_s()
         lag_ms = min(max(round(1000 * lag_s), 0), MAX_LAG_MS)
+        elapsed_s, self._last_sample_s = now_s - self._last_sample_s, now_s
+        if not self._replica.is_live:
+            # An outage serves no backlog, and its reports may not arrive.
+            self._backlog_expiry_s += elapsed_s
+            for server in self._backlog_expiries_s:
+                self._backlog_expiries_s[server] += elapsed_s
+        if self._has_own_backlog():
+            self.record_backlog()
+        had_backlog = runtime.server_index in self._backlog_expiries_s
         has_stalled, has_backlog = now_s < self._stall_expiry_s, now_s < self._backlog_expiry_s
         report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_stalled, has_backlog)
         self._handle_report(runtime.server_index, report)
         if not report.is_idle:
-            self._send_reports(report)
+            self._send_reports(report, elapsed_s)
+        elif had_backlog:
+            runtime.broadcast(sorted(self._due_turns), report)
         if now_s >= self._next_summary_s:
             self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
             self._summarize_reports(now_s)
@@ -198,8 +220,8 @@ class ServerLoads:
         get_weight, idle_weight = self._weights.get, _IDLE_REPORT.weight
         return [get_weight(server, idle_weight) for server in servers]
 
-    def _send_reports(self, report: LoadReport) -> None:
-        self._turn += self._server_count * TICK_INTERVAL_S / self._interval_s
+    def _send_reports(self, report: LoadReport, elapsed_s: float) -> None:
+        self._turn += self._server_count * min(elapsed_s / self._interval_s, 1.0)
         receivers = [server for server, turn in self._due_turns.items() if turn < self._turn]
         for server in receivers:
             self._due_turns[server] += self._server_count
@@ -207,6 +229,10 @@ class ServerLoads:
             self._runtime.broadcast(sorted(live_receivers), report)
 
     def _handle_report(self, sender: int, report: LoadReport) -> None:
+        if report.has_backlog:
+            self._backlog_expiries_s[sender] = self._runtime.get_monotonic_s() + BACKLOG_LIFETIME_S
+        else:
+            self._backlog_expiries_s.pop(sender, None)
         if not report.is_idle:
             # A saturated server's ticks are late, so its report outlives one interval.
             lifetime_s = max(2 * self._interval_s, MIN_REPORT_LIFETIME_S)
@@ -228,5 +254,8 @@ class ServerLoads:
         self.lag_s = max(own_report.lag_ms, common_lag_ms) / 1000
         stall_count = sum(item.has_stalled for item, _ in self._reports.values())
         self.has_stalls = own_report.has_stalled or stall_count >= self._min_reporter_count
-        backlog_count = sum(item.has_backlog for item, _ in self._reports.values())
-        self.has_backlog = backlog_count >= self._majority
+        expiries_s = self._backlog_expiries_s
+        self._backlog_expiries_s = {
+            key: end_s for key, end_s in expiries_s.items() if end_s > now_s
+        }
+        self.has_backlog = len(self._backlog_expiries_s) >= self._majority

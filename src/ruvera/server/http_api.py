@@ -100,7 +100,9 @@ def create_application(
             web.get("/v1/record", handlers.get_record, allow_head=False),
         ]
     )
-    application.add_routes(OfficerHandlers(node.context, reader).list_routes())
+    application.add_routes(
+        OfficerHandlers(node.context, reader, node.deposits.copier).list_routes()
+    )
     application.add_routes(
         CheckpointHandlers(node.lifecycle.rollback_reporter, reader).list_routes()
     )

@@ -26,6 +26,7 @@ from ruvera.election.entries import Rejection, encode_entry
 from ruvera.errors import VerificationError
 from ruvera.ledger.rules import judge_entry
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.copier import DepositCopier
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.server.fatal import call_for_request
 from ruvera.server.request_body import read_json_body
@@ -40,7 +41,8 @@ MAX_AMENDMENT_BYTES = 14 * 2**10
 class OfficerHandlers:
     """The signature authenticates an amendment, so the routes are public like all others."""
 
-    def __init__(self, context: NodeContext, reader: StateReader) -> None:
+    def __init__(self, context: NodeContext, reader: StateReader, copier: DepositCopier) -> None:
+        self._copier = copier
         self._reader = reader
         self._context = context
         self._submitter = RetryingSubmitter(context)
@@ -108,7 +110,8 @@ class OfficerHandlers:
 
     async def _get_voted(self, request: web.Request) -> web.Response:
         start, state = _parse_start(request), await self._reader.fetch_voter_state()
-        flags = compute_voted_flags(state, range(start, start + VOTERS_PER_PAGE))
+        voter_indexes = range(start, start + VOTERS_PER_PAGE)
+        flags = compute_voted_flags(state, voter_indexes, self._copier.may_be_lost)
         return build_json_response(VotedPage(flags))
 
 

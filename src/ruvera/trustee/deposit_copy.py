@@ -83,9 +83,10 @@ class DepositCopy:
         self._new_deposits = asyncio.Queue[RecordedDeposit]()
         self._failed_deposits: list[RecordedDeposit] = []
         self._denial_counts = Counter[int]()
+        self._denied_numbers: set[int] = set()
 
     def is_unobtainable(self, number: int) -> bool:
-        """Return whether the servers have denied the deposit for five minutes."""
+        """Return whether the servers have denied the deposit for five minutes without progress."""
         return self._denial_counts[number] >= MAX_DENIAL_COUNT
 
     def replace_deposits(self, deposits: Iterable[RecordedDeposit]) -> None:
@@ -97,6 +98,7 @@ class DepositCopy:
                 self._new_deposits.put_nowait(deposit)
         for number in previous_numbers - self._numbers:
             self.held_deposits.pop(number, None)
+            self._denied_numbers.discard(number)
             del self._denial_counts[number]
 
     async def fetch_forever(self) -> None:
@@ -153,7 +155,9 @@ class DepositCopy:
                 )
             except UnreachableError:
                 if len(answering_names) >= manifest.quorum:
-                    self._denial_counts.update(item.number for item in self._list_missing(deposits))
+                    numbers = [item.number for item in self._list_missing(deposits)]
+                    self._denial_counts.update(numbers)
+                    self._denied_numbers.update(numbers)
                 return
             rows = [
                 Put(Table.CACHE, _KEY_PREFIX + deposit.digest, encode(item))
@@ -184,6 +188,9 @@ class DepositCopy:
 
     def _hold_deposit(self, deposit: RecordedDeposit, held: HeldDeposit) -> None:
         if deposit.number in self._numbers:
+            if deposit.number in self._denied_numbers:
+                # The servers are regaining lost deposits, which can take long for a backlog.
+                self._denial_counts.clear()
             self.held_deposits[deposit.number] = held
             self._on_progress()
 

@@ -1,4 +1,8 @@
-"""Takes a gateway's verified deposits to their holders, and to the ledger, and proves them."""
+"""Takes a gateway's verified deposits to their holders, and to the ledger, and proves them.
+
+The device may have left, so the recorder is a deposit's only owner. It drops one only because of
+the committed ledger: an entry has recorded or skipped it, or no entry could.
+"""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,11 +12,13 @@ from math import inf
 
 from ruvera.election.checkpoint import ProvenEntry
 from ruvera.election.deposit_entries import (
+    ConflictReason,
     DepositsRecorded,
     DepositSummary,
     compute_deposits_digest,
 )
 from ruvera.election.entries import Entry, Verdict, encode_entry
+from ruvera.ledger.rules.deposits import find_deposit_conflict
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.copier import DepositCopier
 from ruvera.node.deposits.entry_ages import EntryAges
@@ -32,9 +38,9 @@ UPLOAD_TIMEOUT_S = 0.4 * PEER_TIMEOUT_S
 MAX_UPLOAD_TIMEOUT_S = 4 * PEER_TIMEOUT_S
 # Malicious servers of a bare quorum can withhold their attestations while the grace runs.
 DEGRADATION_TIMEOUT_S = 2 * PEER_TIMEOUT_S
-# The device then repeats its deposit on another gateway.
+# An older batch loses its obsolete deposits, since one of them can make holders refuse them all.
 BATCH_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
-# The unrecorded deposits of one gateway fill at most this many batches.
+# A gateway requests no deposit while its unrecorded ones fill this many batches.
 MAX_BATCH_COUNT = 40
 # With fewer batches in progress, a deposit waits for no other.
 MIN_BATCH_COUNT_TO_WAIT = 2
@@ -44,7 +50,7 @@ MAX_OPEN_BATCH_COUNT = 4
 
 @dataclass(slots=True)
 class _Batch:
-    summaries: tuple[DepositSummary, ...]
+    deposits: dict[DepositSummary, Deposit]
     upload: Upload
     submitter: RetryingSubmitter
     started_s: float
@@ -88,8 +94,14 @@ class DepositRecorder:
         """Whether the deposits in progress fill MAX_OPEN_BATCH_COUNT batches, and the next one."""
         return len(self._voters) >= (MAX_OPEN_BATCH_COUNT + 1) * self._max_batch_size
 
+    @property
+    def is_full(self) -> bool:
+        """Whether the gateway must request no deposit. Those that it has requested still fit."""
+        return len(self._voters) >= MAX_BATCH_COUNT * self._max_batch_size
+
     def subscribe(self, listener: Callable[[list[int]], None]) -> None:
-        """Call `listener` with the voters of each batch that has a verdict or has timed out."""
+        """Call `listener` with the voters whose deposits are no longer in progress, or found."""
+        self._copier.subscribe(listener)
         self._listeners.append(listener)
 
     def has_voter(self, voter_index: int) -> bool:
@@ -121,9 +133,8 @@ class DepositRecorder:
         return ListedDeposit(deposit.digest, age_ms)
 
     def add_deposit(self, deposit: Deposit, summary: DepositSummary) -> None:
-        """Record `deposit`, unless the queue is full or has another deposit of its voter."""
-        is_full = len(self._voters) >= MAX_BATCH_COUNT * self._max_batch_size
-        if not is_full and summary.voter_index not in self._voters:
+        """Record `deposit`, unless another deposit of its voter is in progress."""
+        if summary.voter_index not in self._voters:
             self._voters.add(summary.voter_index)
             self._queue[summary] = deposit
             self._timer.start()
@@ -138,6 +149,8 @@ class DepositRecorder:
         now_s = self._context.runtime.get_monotonic_s()
         while (
             self._queue
+            and not self._context.state.is_voting_paused
+            and not self._is_voting_over()
             and len(self._batches) < MAX_OPEN_BATCH_COUNT
             and (
                 len(self._batches) < MIN_BATCH_COUNT_TO_WAIT
@@ -152,10 +165,11 @@ class DepositRecorder:
         context = self._context
         election_key = get_election_key(context).encode()
         digest = compute_deposits_digest(context.manifest.digest, election_key, summaries)
+        deposits = {summary: self._queue.pop(summary) for summary in summaries}
         upload = Upload(
             context,
             self._placement,
-            StoreDeposits(tuple(map(self._queue.pop, summaries))),
+            StoreDeposits(tuple(deposits.values())),
             digest,
             partial(self._submit_batch, digest, election_key),
             min(max(UPLOAD_TIMEOUT_S, 2 * self._upload_duration_s), MAX_UPLOAD_TIMEOUT_S),
@@ -163,36 +177,71 @@ class DepositRecorder:
             degradation_timeout_s=context.loads.extend_timeout_s(DEGRADATION_TIMEOUT_S),
         )
         now_s = context.runtime.get_monotonic_s()
-        self._batches[digest] = _Batch(summaries, upload, RetryingSubmitter(context), now_s)
+        self._batches[digest] = _Batch(deposits, upload, RetryingSubmitter(context), now_s)
 
     def _submit_batch(self, digest: bytes, election_key: bytes, holders: Holders) -> None:
         batch = self._batches[digest]
         self._upload_duration_s = self._context.runtime.get_monotonic_s() - batch.started_s
-        batch.payload = encode_entry(DepositsRecorded(batch.summaries, election_key, *holders))
+        batch.payload = encode_entry(
+            DepositsRecorded(tuple(batch.deposits), election_key, *holders)
+        )
         batch.submitter.submit_if_due(batch.payload)
 
     def _handle_tick(self) -> None:
         now_s = self._context.runtime.get_monotonic_s()
+        if self._is_voting_over():
+            self._queue, self._batches = {}, {}
+            self._finish_deposits(list(self._voters))
         for digest, batch in list(self._batches.items()):
-            if now_s - batch.started_s >= BATCH_TIMEOUT_S:
-                self._finish_batch(digest)
+            if now_s - batch.started_s >= BATCH_TIMEOUT_S and self._is_batch_obsolete(batch):
+                self._requeue_batch(digest)
             elif batch.payload is None:
                 batch.upload.retry_if_due()
             else:
                 batch.submitter.submit_if_due(batch.payload)
         self._start_due_batches()
 
-    def _handle_entry(self, _index: int, entry: Entry, _verdict: Verdict) -> None:
+    def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if self._batches and isinstance(entry, DepositsRecorded):
             manifest_digest = self._context.manifest.digest
             digest = compute_deposits_digest(manifest_digest, entry.election_key, entry.deposits)
             batch = self._batches.get(digest)
             # A holder could otherwise end the batch with a copy that has invalid attestations.
-            if batch is not None and batch.payload == encode_entry(entry):
-                self._finish_batch(digest)
+            if batch is None or batch.payload != encode_entry(entry):
+                return
+            if verdict.is_accepted:
+                self._finish_deposits([x.voter_index for x in self._batches.pop(digest).deposits])
+            else:
+                self._requeue_batch(digest)
 
-    def _finish_batch(self, digest: bytes) -> None:
-        voters = [summary.voter_index for summary in self._batches.pop(digest).summaries]
+    def _is_voting_over(self) -> bool:
+        """An attested batch can commit after this server's own count of the grace has ended."""
+        state = self._context.state
+        return state.grace_ended_index is not None or state.closed_index is not None
+
+    def _is_batch_obsolete(self, batch: _Batch) -> bool:
+        """Return whether `batch` has only obsolete deposits, or one and no attestations yet."""
+        quantifier = any if batch.payload is None else all
+        return quantifier(map(self._is_deposit_obsolete, batch.deposits))
+
+    def _is_deposit_obsolete(self, summary: DepositSummary) -> bool:
+        """Return whether the ledger has a deposit of the voter, or will never record `summary`."""
+        if not self._context.is_voting_live:
+            return False  # This ledger may be stale, or lack a grant that the officer will restore.
+        conflict = find_deposit_conflict(self._context.state, summary)
+        if conflict is None or conflict.reason is ConflictReason.RESERVED:
+            return False
+        is_listed = conflict.reason is ConflictReason.HAS_DEPOSIT
+        return not is_listed or self.get_proof_index(summary.voter_index) is not None
+
+    def _requeue_batch(self, digest: bytes) -> None:
+        """Have the next batches take the deposits that are not obsolete, before all others."""
+        deposits = self._batches.pop(digest).deposits
+        kept = {key: item for key, item in deposits.items() if not self._is_deposit_obsolete(key)}
+        self._queue = kept | self._queue
+        self._finish_deposits([summary.voter_index for summary in deposits if summary not in kept])
+
+    def _finish_deposits(self, voters: list[int]) -> None:
         self._voters.difference_update(voters)
         for listener in self._listeners:
             listener(voters)

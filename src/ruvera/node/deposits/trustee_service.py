@@ -63,6 +63,6 @@ class TrusteeService:
         first ones may all be of deposits that no trustee has.
         """
         self._copier.store_copies(deposits)
-        digests = [deposit.digest for deposit in self._copier.list_missing_deposits()]
+        digests = [deposit.digest for deposit in self._copier.list_unfound_deposits()]
         sample_size = min(len(digests), MAX_DEPOSIT_BATCH_COUNT)
         return tuple(self._context.runtime.rng.sample(digests, sample_size))

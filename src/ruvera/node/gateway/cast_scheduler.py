@@ -73,11 +73,18 @@ class CastScheduler:
         self._load = load
         self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
         self._is_admission_scheduled = False
+        context.loads.set_backlog_source(self.has_backlog)
 
     @property
     def is_overloaded(self) -> bool:
         """Whether a new cast would be queued."""
         return bool(self._queue) or not self._load.limit.admits_voter(len(self._admitted))
+
+    def has_backlog(self) -> bool:
+        """Return whether casts or deposits wait for this gateway's capacity."""
+        wait_s = self._queue.get_wait_s(self._runtime.get_monotonic_s())
+        is_queue_slow = wait_s >= MIN_BACKLOG_WAIT_S and self._availability.is_available()
+        return is_queue_slow or self._driver.backlog.is_long
 
     def get_max_connection_rate(self) -> float:
         """Return how many new connections a second leave the CPU to the admitted casts.
@@ -129,8 +136,6 @@ class CastScheduler:
     def serve_queue(self) -> None:
         """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
         if self._queue and self._availability.is_available():
-            if self._queue.get_wait_s(self._runtime.get_monotonic_s()) >= MIN_BACKLOG_WAIT_S:
-                self._context.loads.record_backlog()
             self._balancer.query_peer()
             self.schedule_admissions()
 

@@ -1,0 +1,183 @@
+"""A running gateway records every deposit that it has received (K706, K707)."""
+
+import pytest
+
+from ruvera.election.amendments import AmendmentKind
+from ruvera.node.deposits import recorder
+from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
+from ruvera.node.gateway import deposit_backlog
+from ruvera.node.lifecycle.ticker import RESERVED_GRACE_S
+from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.protocol import frames
+from ruvera.runtime import call_periodically
+from tests.simulation.harness.election import RESERVE_SIZE
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.gateways import limit_capacity, restrict_gateways
+from tests.simulation.harness.loads import set_loads
+from tests.simulation.harness.observers import record_frames, record_messages
+from tests.simulation.harness.scenarios import submit_amendment
+
+
+def add_leaving_devices(election, count, gateways):
+    """Return members who find no cluster, send their deposits to `gateways`, and leave."""
+    record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    with restrict_gateways(election, gateways):
+        devices = election.add_devices(count, spread_s=1, rtt_ms=70, leave_after_s=12)
+        election.wait_for_devices(devices)
+    return devices
+
+
+def list_unrecorded_voters(election, devices):
+    voters = (device.row.voter_index for device in devices)
+    return [voter for voter in voters if not election.get_state().has_deposit(voter)]
+
+
+def select_gateway(election):
+    return (election.find_leader() + 1) % len(election.world.hosts)
+
+
+@pytest.mark.parametrize("has_attestations", [False, True])
+def test_deposits_outlast_an_outage(election, monkeypatch, has_attestations):
+    gateway = select_gateway(election)
+    node = election.world.hosts[gateway].program
+    with monkeypatch.context() as patch:
+        patch.setattr(node.context.replica, "submit", lambda _: None)
+        drops = record_messages(election, UploadAttested, lambda _: not has_attestations)
+        drop_attestations = election.world.message_filters[-1]
+        devices = add_leaving_devices(election, 30, [gateway])
+        assert drops and len(list_unrecorded_voters(election, devices)) == 30
+        paused_hosts = [host for host in election.world.hosts if host.index != gateway][:2]
+        for host in paused_hosts:
+            host.pause()
+        election.world.run_for(100)
+    election.world.message_filters.remove(drop_attestations)
+    for host in paused_hosts:
+        host.resume()
+    election.world.run_for(30)
+    assert list_unrecorded_voters(election, devices) == []
+    assert not finish_election(election)
+
+
+def test_full_gateway_requests_no_deposit_and_records_all_that_it_has(election, monkeypatch):
+    gateway = select_gateway(election)
+    node = election.world.hosts[gateway].program
+    monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
+    monkeypatch.setattr(recorder, "MAX_BATCH_COUNT", 6)
+    monkeypatch.setattr(deposit_backlog, "MAX_DEPOSIT_COUNT", 4)
+    deposits = record_frames(election, frames.Deposit)
+    record_messages(election, UploadAttested, should_drop=lambda _: True)
+    drop_attestations = election.world.message_filters[-1]
+    accepted_devices = add_leaving_devices(election, 20, [gateway])
+    sender_count = len(deposits)
+    assert sender_count >= 10
+    with restrict_gateways(election, [gateway]):
+        waiting_devices = election.add_devices(5, rtt_ms=70)
+        election.world.run_for(12)
+    assert len(deposits) == sender_count
+    election.world.message_filters.remove(drop_attestations)
+    election.world.run_for(30)
+    senders = {deposit.public.join.header.voter_index for deposit in deposits}
+    assert senders.isdisjoint(list_unrecorded_voters(election, accepted_devices))
+    assert all(device.deposit_s for device in waiting_devices)
+
+
+def test_recorder_drops_only_the_deposit_of_a_revoked_code(election):
+    gateway = select_gateway(election)
+    record_messages(election, UploadAttested, should_drop=lambda _: True)
+    drop_attestations = election.world.message_filters[-1]
+    uploads = record_messages(election, StoreDeposits)
+    devices = add_leaving_devices(election, 10, [gateway])
+    revoked_voter = uploads[0][2].deposits[0].public.join.header.voter_index
+    submit_amendment(election, AmendmentKind.REVOKE, voter_index=revoked_voter)
+    election.world.run_for(recorder.BATCH_TIMEOUT_S)
+    assert not election.world.hosts[gateway].program.deposits.recorder.has_voter(revoked_voter)
+    election.world.message_filters.remove(drop_attestations)
+    election.world.run_for(20)
+    assert list_unrecorded_voters(election, devices) == [revoked_voter]
+
+
+def hold_deposits(election, monkeypatch, count, gateways):
+    """Return members whose deposits wait in the memory of congested `gateways`."""
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    for node in election.list_honest_nodes():
+        node.gateway.load.event_loop_lag_s = 0.1
+        monkeypatch.setattr(node.gateway._scheduler._balancer, "query_peer", lambda: None)
+    devices = add_leaving_devices(election, count, gateways)
+    election.world.run_for(25)
+    assert len(list_unrecorded_voters(election, devices)) == count
+    return devices
+
+
+def assert_all_counted(election, devices):
+    election.wait_until(lambda: election.get_state().counts, 500, "result")
+    assert election.get_state().ballot_count == RESERVE_SIZE + len(devices)
+
+
+@pytest.mark.parametrize("grace_s", [60])
+def test_one_gateway_records_its_backlog_from_the_closing_time(election, monkeypatch):
+    """A minority pauses no grace, and these deposits need more than its last 10 s."""
+    gateway = select_gateway(election)
+    devices = hold_deposits(election, monkeypatch, 60, [gateway])
+    node = election.world.hosts[gateway].program
+    monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
+    election.world.conditions.max_fsync_s = election.world.conditions.min_fsync_s = 0.4
+    election.schedule_close(1)
+    assert_all_counted(election, devices)
+
+
+def delay_timers(election, monkeypatch, interval_s):
+    """Let the timers of the load samples and of the backlog fire only every `interval_s`."""
+    for node in election.list_honest_nodes():
+        load = node.gateway.load
+        monkeypatch.setattr(node.gateway._driver.backlog._timer, "_interval_s", interval_s)
+        monkeypatch.setattr(node.gateway._load_timer, "_interval_s", interval_s)
+        call_periodically(
+            node.context.runtime, interval_s, lambda load=load: load.sample_cpu(lambda: 0.0)
+        )
+
+
+@pytest.mark.parametrize("tick_interval_s", [1, 10])
+def test_majoritys_backlog_pauses_the_grace_however_late_its_ticks_are(
+    election, monkeypatch, tick_interval_s
+):
+    devices = hold_deposits(election, monkeypatch, 150, range(5))
+    delay_timers(election, monkeypatch, tick_interval_s)
+    election.world.run_for(20)
+    record_messages(election, UploadAttested, should_drop=lambda _: True)
+    for node in election.list_honest_nodes():
+        monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
+    election.schedule_close(1)
+    election.world.run_for(100)
+    for node in election.list_honest_nodes():
+        assert node.clock.get_remaining_grace_s() == pytest.approx(RESERVED_GRACE_S, abs=1)
+    election.world.message_filters.pop()
+    for node in election.list_honest_nodes():
+        monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 10)
+    assert_all_counted(election, devices)
+
+
+@pytest.mark.parametrize(("is_crashed", "duration_s"), [(False, 5), (True, 35)])
+def test_backlog_counts_until_it_is_withdrawn_or_its_server_stops(election, is_crashed, duration_s):
+    set_loads(election, dict.fromkeys(range(5), 0.0))
+    nodes, last_server = election.world.list_programs(), select_gateway(election)
+    servers = [(last_server + offset) % 5 for offset in range(3)]
+    for server in servers:
+        nodes[server].context.loads.set_backlog_source(lambda: True)
+    election.world.run_for(3)
+    assert all(node.context.loads.has_backlog for node in nodes)
+    nodes[last_server].context.loads.set_backlog_source(lambda: False)
+    if is_crashed:
+        election.crash_server(last_server)
+    election.world.run_for(duration_s)
+    assert not any(node.context.loads.has_backlog for node in election.list_honest_nodes())
+
+
+def test_lagging_servers_get_few_deposits_at_once(election, monkeypatch):
+    hold_deposits(election, monkeypatch, 100, [select_gateway(election)])
+    set_loads(election, dict.fromkeys(range(5), 1.0), lag_s=0.3)
+    record_messages(election, UploadAttested, should_drop=lambda _: True)
+    uploads = record_messages(election, StoreDeposits)
+    election.schedule_close(1)
+    election.world.run_for(25)
+    deposits = {deposit for _, _, message in uploads for deposit in message.deposits}
+    assert 0 < len(deposits) <= deposit_backlog.MAX_RELEASES_PER_ITERATION
