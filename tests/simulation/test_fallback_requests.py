@@ -151,16 +151,8 @@ def test_no_server_signs_for_a_reserve_whose_shares_are_lost(standing_election):
     assert collect_proofs(election) == 0
 
 
-class StaleStatementError(Exception):
-    """An honest server has stated a reserve that the ledger has spent."""
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=StaleStatementError,
-    reason="K610: a leader can keep a signer's ledger stale",
-)
 def test_follower_that_gets_only_an_old_heartbeat_does_not_sign(standing_election):
+    """K610: a leader kept the signer's ledger stale."""
     election, world = standing_election, standing_election.world
     for trustee in election.trustees:
         trustee.crash()
@@ -195,8 +187,7 @@ def test_follower_that_gets_only_an_old_heartbeat_does_not_sign(standing_electio
         follower, ReserveRequest(pack_join_keys([election.create_hello(1000).join.header]))
     )
     world.run_for(10)
-    if statements:
-        raise StaleStatementError
+    assert not statements
 
 
 def test_roster_gets_its_proof_despite_lost_statements(election):

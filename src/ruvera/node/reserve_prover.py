@@ -55,7 +55,10 @@ class _Collection:
 
 
 class ReserveProver:
-    """Signs only by its committed state, and only while it has contact with a leader."""
+    """Signs only by its committed state, and only if that lacks no commit of a certain age.
+
+    A leader controls its own contact with a server, so the peers confirm that.
+    """
 
     def __init__(
         self,
@@ -100,8 +103,9 @@ class ReserveProver:
         if attempt_count == MAX_ATTEMPT_COUNT:
             del self._collections[digest]
             return
-        if runtime.server_index not in signatures and self._may_sign(collection.request):
-            self._add_signature(collection, runtime.server_index, self._signing_key.sign(digest))
+        if runtime.server_index not in signatures:
+            on_statement = partial(self._add_statement, runtime.server_index)
+            self._sign_request(collection.request, on_statement)
         if not (missing_count := self._manifest.fault_limit + 1 - len(signatures)):
             return
         if attempt_count >= DIRECT_ATTEMPT_COUNT:
@@ -118,6 +122,21 @@ class ReserveProver:
             timeout_s, partial(self._request_statements, collection, attempt_count + 1)
         )
 
+    def _sign_request(
+        self, request: ReserveRequest, on_statement: Callable[[ReserveStatement], None]
+    ) -> None:
+        """Call `on_statement` now if the commits are confirmed, after a confirmation, or never."""
+
+        def handle_confirmation(is_confirmed: bool) -> None:
+            if is_confirmed and self._may_sign(request):
+                digest = compute_reserve_digest(self._manifest.digest, request.join_keys)
+                on_statement(ReserveStatement(digest, self._signing_key.sign(digest)))
+
+        if self._may_sign(request):
+            self._replica.confirm_commits(MAX_CONTACT_GAP_S, handle_confirmation)
+            # In steady traffic, the confirmation is renewed before a request has to wait for it.
+            self._replica.confirm_commits(MAX_CONTACT_GAP_S / 2, lambda _is_confirmed: None)
+
     def _may_sign(self, request: ReserveRequest) -> bool:
         """Return whether the ledger needs no voter of `request` for its reserve."""
         state = self._machine.committed
@@ -130,18 +149,18 @@ class ReserveProver:
         )
 
     def _handle_request(self, sender: int, request: ReserveRequest) -> None:
-        if self._may_sign(request):
-            digest = compute_reserve_digest(self._manifest.digest, request.join_keys)
-            self._runtime.send(sender, ReserveStatement(digest, self._signing_key.sign(digest)))
+        self._sign_request(request, partial(self._runtime.send, sender))
 
     def _handle_statement(self, sender: int, statement: ReserveStatement) -> None:
         collection = self._collections.get(statement.digest)
         if collection is not None and sender not in collection.signatures:
             verify_server_signature(self._manifest, sender, statement.digest, statement.signature)
-            self._add_signature(collection, sender, statement.signature)
+            self._add_statement(sender, statement)
 
-    def _add_signature(self, collection: _Collection, server: int, signature: bytes) -> None:
-        collection.signatures[server] = signature
+    def _add_statement(self, server: int, statement: ReserveStatement) -> None:
+        if (collection := self._collections.get(statement.digest)) is None:
+            return
+        collection.signatures[server] = statement.signature
         if len(collection.signatures) > self._manifest.fault_limit:
             del self._collections[collection.digest]
             proof = pack_signatures(ServerSignature(*x) for x in collection.signatures.items())
