@@ -284,7 +284,8 @@ class PostalModel(Model):
 
     def count_paper(self):
         election, ledger = self.election, self.election.ledger
-        self.mark_members()
+        while not election.log.postal_voters:
+            self.mark_members()
         marked_ids = {item.member_id for item in self.persons if item.status == "postal"}
         assert len(election.log.postal_voters) == len(marked_ids)
         ledger.open_election()
@@ -296,9 +297,9 @@ class PostalModel(Model):
             for command in commands:
                 assert repr(person.member_id) in election.run_command(command, 1).stderr
         self.write_postal_list(marked_ids)
-        for command in commands if marked_ids else ():
+        for command in commands:
             election.run_command(command, 0, self.rng.choice(COMPUTERS))
-        assert not marked_ids or ledger.state.decisions.paper.ballot_count == len(marked_ids)
+        assert ledger.state.decisions.paper.ballot_count == len(marked_ids)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
