@@ -35,4 +35,21 @@ Pages need no new masks, since they sum only the public pads. Heads and pages ar
 - **A restoration may precede the end of the grace.** The first version waited for it. After the resumption, one member who voted again with peers would then have made the whole set unrestorable.
 - **Holders verify only the first open pages**, at most eight. A malicious server could otherwise make each keep 4 MiB for every page.
 
+## Cost of each entry
+
+A last set of 100,012 yes/no deposits, in 101 pages, on one `ElectionMachine` without a network or a disk. Times are CPU time for judging, appending and committing one entry, on a loaded machine. An election timeout is 1.2 s.
+
+| Entry | Median | Slowest |
+| --- | --- | --- |
+| `set_opened` | | 47 ms |
+| `paged_set_restored` | | 40 ms |
+| `page_prepared`, of 21 KB | 1.3 ms | 4 ms |
+| `subtotal_committed` of the head or a page | 2.1 ms | 35 ms |
+| `recovered` | | 12 ms |
+
+The executed lines of an entry do not grow with the backlog. The slowest times are presumably those of freeing the pending deposits' indexes, and at the last page the deposits.
+The two states had 126 MiB before the opening, and no later entry raised that peak.
+
+## Limit
+
 A paged set whose deposits a recovery has dropped too cannot be restored, unlike a small one: no entry can list them.

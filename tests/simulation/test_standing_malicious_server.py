@@ -118,7 +118,7 @@ def test_cluster_with_the_id_of_a_later_set_does_not_delete_its_evidence(electio
         trustee.start()
     election.wait_until(lambda: uploads, 15, "upload")
     upload = uploads[0][2]
-    assert upload.set_id == set_id
+    assert upload.cluster_id == set_id
     broadcast_message(election, leader, StoreEvidence(set_id, upload.draft, None, False))
     election.wait_until(election.list_set_voters, 60, "set")
     [subtotal] = election.ledger.subtotals

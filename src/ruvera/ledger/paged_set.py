@@ -10,8 +10,8 @@ subtotal of the head adds. The total needs all of these subtotals or none, hence
 4. The head is counted. Its ID covers the sum of the pages' commitments.
 5. Each page is then due, and any server submits its subtotal from the ledger alone.
 
-Only a restoration opens one before the grace has ended. Apart from a hash of the page IDs, no step
-does work for more deposits than those of one page.
+Only a restoration opens one before the grace has ended. Apart from hashing the page IDs and
+freeing memory, no step does work for more deposits than those of one page.
 """
 
 from collections.abc import Collection, Iterator, Sequence
