@@ -12,7 +12,7 @@ from ruvera.consensus.messages import Lock, LogRecord
 from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
-from ruvera.election.entries import TermStarted, Verdict, encode_entry, encode_verdict
+from ruvera.election.entries import Recovered, TermStarted, Verdict, encode_entry, encode_verdict
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.evidence_table import build_evidence_writes
@@ -20,6 +20,7 @@ from ruvera.protocol.fragment_table import build_fragment_write
 from ruvera.protocol.fragments import ErasureCode
 from ruvera.server.storage import BlockingStorage
 from tests.compatibility.fixtures import read_json_lines, run_command
+from tests.support.branch_choice import parse_branches
 from tests.support.ledgers import sign_checkpoint
 
 EXPORT = "export --election election --output exported --data"
@@ -136,12 +137,42 @@ def test_checkpoint_without_a_quorum_confirms_nothing(ledger, write_directory):
     assert not Path("exported/checkpoint.json").exists()
 
 
-def test_later_term_supersedes_a_longer_commit_whose_entries_are_kept(ledger, write_directory):
-    write_directory("dropped", ledger.log[:19], 19)
-    write_directory("recovered", [*ledger.log[:15], OTHER_ENTRY], 16, term=7)
-    run_command(f"{EXPORT} dropped recovered")
-    assert list_indexes(".", field="type")[15:] == ["term_started"]
+@pytest.mark.parametrize("dropped_term", [1, 7, 9])
+def test_recovery_supersedes_a_longer_commit_whose_entries_are_kept(
+    ledger, write_directory, dropped_term
+):
+    """K721."""
+    recovery = (encode_entry(Recovered(7, 16, (), bytes(32))), encode_verdict(Verdict()))
+    write_directory("dropped", ledger.log[:19], 19, term=dropped_term)
+    write_directory("recovered", [*ledger.log[:15], OTHER_ENTRY, recovery], 17, term=7)
+    run_command(f"{EXPORT} dropped recovered --without-result")
+    assert list_indexes(".", field="type")[15:] == ["term_started", "recovered"]
     assert list_indexes("unconfirmed/1") == [15, 16, 17, 18]
+
+
+@pytest.mark.parametrize(("kept_size", "unconfirmed"), [(16, [15, 16, 17, 18]), (19, [15])])
+def test_contradiction_without_a_recovery_needs_a_root(
+    ledger, write_directory, kept_size, unconfirmed
+):
+    write_directory("a", ledger.log[:19], 19)
+    write_directory("b", [*ledger.log[:15], OTHER_ENTRY], 16, term=7)
+    branches = parse_branches(run_command(f"{EXPORT} a b", 1).output)
+    assert [(x.ballot_count, x.holders) for x in branches] == [(34, ["a"]), (10, ["b"])]
+    assert "no branch ends with" in run_command(f"{EXPORT} a b --keep {'0' * 64}", 1).output
+    assert "64 hexadecimal digits" in run_command(f"{EXPORT} a b --keep 12", 2).output
+    assert not Path("exported").exists()
+    root = next(item.root for item in branches if item.size == kept_size)
+    run_command(f"{EXPORT} a b --keep {root.hex()}")
+    assert (len(list_indexes(".")), list_indexes("unconfirmed/1")) == (kept_size, unconfirmed)
+
+
+def test_named_root_does_not_override_a_close(ledger, write_directory):
+    write_directory("a", ledger.log, len(ledger.log))
+    write_directory("b", [*ledger.log[:15], OTHER_ENTRY], 16, term=7)
+    closed, other = parse_branches(run_command(f"{EXPORT} a b", 1).output)
+    assert "lacks the close" in run_command(f"{EXPORT} a b --keep {other.root.hex()}", 1).output
+    run_command(f"{EXPORT} a b --keep {closed.root.hex()}")
+    run_command("verify exported")
 
 
 def test_later_term_that_commits_less_keeps_the_longer_commit(ledger, write_directory):

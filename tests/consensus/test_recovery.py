@@ -16,6 +16,7 @@ from ruvera.election.entries import compute_recovery_digest
 from tests.consensus.support.forks import list_commit_proofs
 from tests.consensus.support.records import write_record
 from tests.consensus.support.recoveries import drop_commit, list_recoveries
+from tests.support.branch_choice import parse_branches
 from tests.support.replicas import start_cluster
 
 SURVIVORS = [0, 1, 2, 3, 4]
@@ -172,7 +173,7 @@ def test_dropped_commit_of_a_later_term_does_not_halt_the_recovered_servers():
 
 @pytest.mark.parametrize("is_first_a_recovery", [False, True])
 def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a_recovery):
-    """Both logs have equally many recoveries, so only their terms can order them."""
+    """Both logs have equally many recoveries, so the operators must name the one to keep."""
     cluster, attacker, honest_servers = start_cluster(8), 7, list(range(7))
     size = len(cluster.committed)
     backups = [cluster.hosts[index].disk.create_snapshot() for index in honest_servers]
@@ -205,6 +206,13 @@ def test_recovery_does_not_resume_a_log_that_restored_backups_dropped(is_first_a
     )
     cluster.start_servers([attacker])
     cluster.recover_servers(honest_servers)
+    cluster.world.run_for(60)
+    assert len(cluster.committed) == size
+    kept, dropped = sorted(
+        parse_branches(cluster.get_replica(1).describe_blocker()), key=lambda x: -len(x.holders)
+    )
+    assert dropped.holders == [f"server {cluster.manifest.servers[attacker].name}"]
+    cluster.recover_servers(honest_servers, kept_root=kept.root)
     cluster.world.run_until(lambda: len(cluster.committed) > size, 60)
     assert list_recoveries(cluster)[-1][0] == size + 1
 

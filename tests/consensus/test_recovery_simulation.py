@@ -9,8 +9,10 @@ import sys
 
 import pytest
 
+from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import ProvedCommit
+from ruvera.consensus.startup.branch_choice import BranchChoice
 from tests.consensus.support.backups import Backup
 from tests.consensus.support.faults import use_small_limits
 from tests.consensus.support.settling import SERVER_COUNTS, commit_and_settle
@@ -20,8 +22,24 @@ CONSENT_INTERVAL_S = 90
 PROGRESS_TIMEOUT_S = 600
 
 
-def operate_until_live(cluster, servers):
-    """Follow the guide: consent if the start is blocked, and replace a dropped branch's disk."""
+def list_other_branches(cluster, holder):
+    """Return the servers whose commits contradict those of `holder`, which has not retired them."""
+    own_log = cluster.get_context(holder).log
+    history, servers = prove_commit(own_log, holder).history, []
+    for server in cluster.world.list_programs():
+        log = server.replica._context.log
+        size = min(log.committed_size, own_log.committed_size)
+        is_contradicting = log.get_root(size) != own_log.get_root(size)
+        if is_contradicting and not prove_commit(log, server.index).history < history:
+            servers.append(server.index)
+    return servers
+
+
+def operate_until_live(cluster, servers, holder=None):
+    """Follow the guide: consent if the start is blocked, and replace a dropped branch's disk.
+
+    The operators name the root of `holder` only if no recovery has decided between two branches.
+    """
     world, may_discard_commits = cluster.world, len(servers) < len(cluster.indexes)
     next_consent_s = world.now_s + CONSENT_INTERVAL_S
 
@@ -33,10 +51,13 @@ def operate_until_live(cluster, servers):
                 cluster.recover_servers([index], may_discard_commits)
         if world.now_s > next_consent_s:
             next_consent_s += CONSENT_INTERVAL_S
+            others = [] if holder is None else list_other_branches(cluster, holder)
+            kept_root = cluster.get_replica(holder).checkpoint.root if others else None
             for index in servers:
-                if "contradicts" in (cluster.get_replica(index).describe_blocker() or ""):
+                blocker = cluster.get_replica(index).describe_blocker() or ""
+                if "contradicts" in blocker or index in others:
                     cluster.hosts[index].wipe_disk()
-            cluster.recover_servers(servers, may_discard_commits)
+            cluster.recover_servers(servers, may_discard_commits, kept_root)
         return all(cluster.get_replica(index).is_live for index in servers)
 
     world.run_until(is_live, PROGRESS_TIMEOUT_S, poll_interval_s=0.5)
@@ -101,7 +122,7 @@ def run_simulation(seed):
         holder = rng.choice(servers)
         entries = cluster.get_replica(holder).read_entries(0, sys.maxsize)
         lose_other_disks(cluster, holder, backups)
-        operate_until_live(cluster, cluster.indexes)
+        operate_until_live(cluster, cluster.indexes, holder)
         for replica in cluster.list_replicas():
             assert replica.read_entries(0, len(entries)) == entries, "a server lost a commit"
     return cluster
@@ -114,6 +135,8 @@ def test_commits_of_one_running_server_survive_any_loss_of_other_disks(seed):
 
 def test_branch_order_by_terms_alone_loses_commits(monkeypatch):
     monkeypatch.setattr(ProvedCommit, "history", frozenset())
+    monkeypatch.setattr(BranchChoice, "is_pending", False)
+    monkeypatch.setattr("ruvera.consensus.forks.is_retired", lambda *_: True)
     with pytest.raises(AssertionError, match="lost a commit"):
         for seed in range(32):
             run_simulation(seed)

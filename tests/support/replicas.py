@@ -6,6 +6,7 @@ from functools import cache
 from itertools import count
 
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.log import CommitSummary
 from ruvera.consensus.messages import AcknowledgementBatch, Append, VoteReply
 from ruvera.consensus.relay import RELAY_GROUP_SIZE
 from ruvera.consensus.replica import Replica
@@ -77,6 +78,9 @@ class Server:
     def get_recovery_digest(self, size: int) -> bytes:
         count = sum(index < size for index in self.replica._context.log.recovery_indexes)
         return count.to_bytes(32) if count else b""
+
+    def summarize_commits(self) -> CommitSummary:
+        return CommitSummary(self.committed_size, None, ())
 
     def is_admissible(self, payload: bytes) -> bool:
         return not payload.startswith(INADMISSIBLE_PREFIX)
@@ -195,12 +199,18 @@ class ReplicaCluster:
         self.crash_servers(indexes)
         self.start_servers(indexes)
 
-    def recover_servers(self, indexes: list[int], may_discard_commits: bool = False) -> None:
+    def recover_servers(
+        self, indexes: list[int], may_discard_commits: bool = False, kept_root: bytes | None = None
+    ) -> None:
         """Stop the servers, record their operators' consent to a recovery, and start them."""
         self.crash_servers(indexes)
         for index in indexes:
             record_recovery_consent(
-                self.hosts[index].disk, self.manifest, may_discard_commits, are_trustees_waived=True
+                self.hosts[index].disk,
+                self.manifest,
+                may_discard_commits,
+                are_trustees_waived=True,
+                kept_root=kept_root,
             )
         self.start_servers(indexes)
 

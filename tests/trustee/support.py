@@ -37,14 +37,20 @@ def start_servers(election, indexes=None):
             host.start()
 
 
-def recover_servers(election, indexes=None, may_discard_commits=False, timeout_s=60):
+def recover_servers(
+    election, indexes=None, may_discard_commits=False, timeout_s=60, kept_root=None
+):
     """Restart the servers with consent, and have the officer resume."""
     election.ledger.start_recovery()
     for host in election.world.hosts:
         if indexes is None or host.index in indexes:
             election.crash_server(host.index)
             record_recovery_consent(
-                host.disk, election.manifest, may_discard_commits, are_trustees_waived=True
+                host.disk,
+                election.manifest,
+                may_discard_commits,
+                are_trustees_waived=True,
+                kept_root=kept_root,
             )
     start_servers(election, indexes)
     election.wait_until_open(timeout_s)

@@ -178,7 +178,9 @@ def test_contradiction_is_reported_and_ends_with_a_recovery(election, mirror, lo
         assert (status.ledger_root, status.ballot_count) == (root, BALLOT_COUNT)
         mirror.crash()
     mirror.start()
-    recover_servers(election)
+    recover_servers(
+        election, kept_root=election.list_honest_nodes()[0].context.replica.checkpoint.root
+    )
     mirror.wait_until_current()
     status = mirror.mirror.get_status()
     assert status.dropped_entry_count and not status.is_stopped

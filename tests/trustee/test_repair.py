@@ -109,7 +109,10 @@ def test_outdated_mirror_does_not_replace_the_decision_to_discard_commits(electi
     mirror.start()
     with pytest.raises(ViolationError, match="discard-unavailable-commits"):
         recover_servers(election)
-    recover_servers(election, may_discard_commits=True)
+    root = mirror.mirror.ledger.log.checkpoint.root
+    with pytest.raises(ViolationError, match=f"root {root.hex()}"):
+        recover_servers(election, may_discard_commits=True)
+    recover_servers(election, may_discard_commits=True, kept_root=root)
     # Only what is newer than every mirror is lost.
     assert election.get_state().ballot_count == BALLOT_COUNT
 
@@ -234,7 +237,8 @@ def test_recovery_on_empty_directories_returns_to_a_stopped_mirrors_ledger(elect
     crash_servers(election)
     for host in election.world.hosts:
         host.wipe_disk()
-    recover_servers(election, may_discard_commits=True)
+    root = mirror.mirror.ledger.log.checkpoint.root
+    recover_servers(election, may_discard_commits=True, kept_root=root)
     assert election.get_state().ballot_count == BALLOT_COUNT
     replace_lost_reserve(election)
     cast_ballots(election)

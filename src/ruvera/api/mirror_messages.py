@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from ruvera.consensus.messages import CopySummary
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.consensus.startup.trustee_offers import TrusteeSignature
 from ruvera.serialization import Bytes32, Index, Record
@@ -56,3 +57,4 @@ class MirrorUpload(Record, frozen=True):
     ledger_slice: LedgerSlice | None
     evidence: EvidenceBatch = ()
     trustee_signature: TrusteeSignature | None = None
+    summary: CopySummary = CopySummary()

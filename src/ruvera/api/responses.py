@@ -22,8 +22,9 @@ CANCELLED_MESSAGE = "the election is cancelled, so no ballot is counted and ther
 ROLLBACK_CODE = "rollback"
 ROLLBACK_MESSAGE = (
     "the servers have lost committed entries, which may include receipted ballots. Voting and the "
-    "close wait for a recovery: stop all servers, put back the newest data directories that exist, "
-    "run `ruvera recover` on each, and start them"
+    "close wait for a recovery: start every mirror and trustee, stop all servers, put back any "
+    "newer data directories, run `ruvera recover` on each, and start them. `ruvera status` then "
+    "lists the branches to choose from"
 )
 # The conditions under which browsers reject a server.
 CERTIFICATE_BLOCKER_CODES = (

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from ruvera.audit.branch_selection import CertifiedBranch, select_branch
 from ruvera.audit.election_format import ElectionFormat
 from ruvera.audit.ledger_spool import LedgerSpool
 from ruvera.consensus.store import LedgerStore
@@ -64,9 +65,10 @@ class DataExport:
         self._storages: list[Storage] = []
         # None is a prefix of another.
         self._branches: list[LedgerSpool] = []
-        self._checkpoints: set[Any] = set()
+        # With the names of the directories and receipts that have each.
+        self._checkpoints: dict[Any, list[str]] = {}
 
-    def add_storage(self, storage: Storage) -> None:
+    def add_storage(self, storage: Storage, name: str) -> None:
         """Read `storage`, which must stay open until the record is written."""
         store, proofs = LedgerStore(storage), self._format.read_stored_proofs(storage)
         branch = self._create_branch()
@@ -82,10 +84,11 @@ class DataExport:
                 locked_branch.append_entry(record.payload, record.verdict)
             self._add_branch(locked_branch)
         self._close_unused_spools()
-        for checkpoint in set(filter(None, proofs.checkpoints)) - self._checkpoints:
+        for checkpoint in filter(None, proofs.checkpoints):
             with suppress(VerificationError):
-                self._format.verify_checkpoint(self._manifest, checkpoint)
-                self._checkpoints.add(checkpoint)
+                if checkpoint not in self._checkpoints:
+                    self._format.verify_checkpoint(self._manifest, checkpoint)
+                self._checkpoints.setdefault(checkpoint, []).append(name)
         self._storages.append(storage)
 
     def add_receipt(self, receipt: Any) -> None:
@@ -97,13 +100,14 @@ class DataExport:
                 f"it proves the commit of {checkpoint.size:,} ledger entries, and no data "
                 "directory has them all; add the directory of another server"
             )
-        self._checkpoints.add(checkpoint)
+        self._checkpoints.setdefault(checkpoint, []).append("a receipt")
 
-    def write_record(self, roll: Roll, directory: Path) -> ExportSummary:
+    def write_record(self, roll: Roll, directory: Path, kept_root: bytes | None) -> ExportSummary:
         """Write all files but the result. If no entry is confirmed, there is no checkpoint file."""
         write_new_file(directory / MANIFEST_FILE, self._format.encode_manifest(self._manifest))
         roll.write(directory / ROLL_FILE)
-        checkpoint, confirmed = self._select_checkpoint()
+        selected = select_branch(self._format, self._list_certified_branches(), kept_root)
+        checkpoint, confirmed, _ = selected or (None, self._create_branch(), ())
         if checkpoint is not None:
             write_new_file(directory / CHECKPOINT_FILE, encode_json_document(checkpoint))
         size = 0 if checkpoint is None else checkpoint.size
@@ -143,22 +147,18 @@ class DataExport:
         )
         return next(matches, None)
 
-    def _select_checkpoint(self) -> tuple[Any, LedgerSpool]:
-        """Return the largest checkpoint that is or extends the latest term's, and its branch.
-
-        A later term contradicts an earlier commit only after a recovery, which supersedes it.
-        """
-        selected: Any = None
-        selected_branch = self._create_branch()
-        for checkpoint in sorted(
-            self._checkpoints, key=lambda item: (item.term, item.size), reverse=True
-        ):
-            branch = self._find_branch(checkpoint)
-            if branch is None or checkpoint.size <= (0 if selected is None else selected.size):
-                continue
-            if selected is None or branch.has_prefix(selected.size, selected.root):
-                selected, selected_branch = checkpoint, branch
-        return selected, selected_branch
+    def _list_certified_branches(self) -> list[CertifiedBranch]:
+        """Return each checkpoint whose entries a log has, unless a larger one includes it."""
+        branches: list[CertifiedBranch] = []
+        for item in sorted(self._checkpoints, key=lambda x: (x.size, x.term), reverse=True):
+            is_included = any(other.spool.has_prefix(item.size, item.root) for other in branches)
+            if item.size and not is_included and (spool := self._find_branch(item)) is not None:
+                items = self._checkpoints.items()
+                names = {
+                    name for other, names in items if other.root == item.root for name in names
+                }
+                branches.append(CertifiedBranch(item, spool, sorted(names)))
+        return branches
 
     def _write_entries(
         self, branch: LedgerSpool, first_index: int, end_index: int, directory: Path

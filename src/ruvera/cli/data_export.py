@@ -30,6 +30,7 @@ def export_data_directories(
     *,
     include_result: bool,
     declared_lost_count: int,
+    kept_root: bytes | None,
 ) -> None:
     """Write the record to `output_directory`, and report what it lacks."""
     election_format = select_format(manifest)
@@ -46,7 +47,8 @@ def export_data_directories(
             _copy_database(path, copy_path)
             try:
                 export.add_storage(
-                    stack.enter_context(closing(storage_class(copy_path, manifest.digest)))
+                    stack.enter_context(closing(storage_class(copy_path, manifest.digest))),
+                    str(path),
                 )
             except RuveraError as error:
                 # The advice after the semicolon is for the operator of a running server.
@@ -57,7 +59,7 @@ def export_data_directories(
                 export.add_receipt(election_format.load_receipt(path))
             except RuveraError as error:
                 raise InputError(f"--receipt {path}: {error}") from error
-        summary = export.write_record(roll, directory)
+        summary = export.write_record(roll, directory, kept_root)
         if summary.lost_count > declared_lost_count:
             raise InputError(
                 f"nothing was written: these directories lack the evidence of "

@@ -8,6 +8,7 @@ from ruvera.audit.export import export_record
 from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.data_export import export_data_directories
 from ruvera.cli.election_format import any_manifest_option
+from ruvera.cli.kept_root import kept_root_option
 from ruvera.cli.path_types import DIRECTORY, EXISTING_DIRECTORY, EXISTING_FILE
 from ruvera.cli.termination import run_until_terminated
 from ruvera.election.manifest import Manifest, validate_manifest_version
@@ -50,6 +51,7 @@ from ruvera.text.count_format import format_count
     type=EXISTING_FILE,
     help="With --data: a receipt that confirms the entries up to its own. May be repeated.",
 )
+@kept_root_option("With --data: the root of the branch to confirm, if the directories differ.")
 def export_election(
     manifest: Manifest,
     output_directory: Path,
@@ -58,10 +60,14 @@ def export_election(
     reads_directories: bool,
     data_directories: tuple[Path, ...],
     receipt_paths: tuple[Path, ...],
+    kept_root: bytes | None,
 ) -> None:
     """Download the record of a finished election, or read it from stopped servers' directories."""
-    if reads_directories != bool(data_directories) or (receipt_paths and not reads_directories):
-        raise click.UsageError("--data needs a DIRECTORY, and DIRECTORY and --receipt need --data")
+    needs_data = bool(data_directories or receipt_paths or kept_root)
+    if (reads_directories and not data_directories) or (needs_data and not reads_directories):
+        raise click.UsageError(
+            "--data needs a DIRECTORY, and DIRECTORY, --keep and --receipt need --data"
+        )
     if reads_directories:
         export_data_directories(
             manifest,
@@ -70,6 +76,7 @@ def export_election(
             output_directory,
             include_result=not without_result,
             declared_lost_count=declared_lost_count,
+            kept_root=kept_root,
         )
         return
     validate_manifest_version(manifest)

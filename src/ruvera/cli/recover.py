@@ -5,6 +5,7 @@ from pathlib import Path
 
 import click
 
+from ruvera.cli.kept_root import kept_root_option
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.consensus.startup.recovery import LogSummary, record_recovery_consent, verify_stored_log
 from ruvera.consensus.startup.segments import load_segment
@@ -40,6 +41,7 @@ from ruvera.text.count_format import format_count
     is_flag=True,
     help="Too few trustees can run: give up the ballots that only their copies hold.",
 )
+@kept_root_option("The root of the branch to keep, as `ruvera status` names it. Drops the others.")
 @click.option("--yes", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 def recover_ledger(
     election_directory: Path,
@@ -48,12 +50,14 @@ def recover_ledger(
     is_officer_waived: bool,
     may_discard_commits: bool,
     are_trustees_waived: bool,
+    kept_root: bytes | None,
     is_confirmed: bool,
 ) -> None:
     """Verify a stopped server's log, and consent to resume without the quorum of a cold start.
 
     Once a quorum of all servers run with consent, the ledger resumes from the most advanced
-    reachable log. Use this only if the missing servers cannot return with their data.
+    reachable log, or waits for --keep if its copies contradict each other. Use this only after a
+    rollback, or if the missing servers cannot return with their data.
     """
     options = ServerOptions(election_directory, key_directory, data_directory)
     manifest = load_configuration(options).manifest
@@ -85,6 +89,11 @@ def recover_ledger(
                 "no progress for a minute, or if no reachable server offers them. Their receipted "
                 "ballots are not counted."
             )
+        if kept_root is not None:
+            click.echo(
+                f"The recovery keeps the branch with the root {kept_root.hex()}, and drops each "
+                "copy that contradicts it. The receipted ballots of those are not counted."
+            )
         if are_trustees_waived:
             click.echo(
                 "Without the trustees' copies, the recovery can drop a set that they have summed. "
@@ -109,7 +118,9 @@ def recover_ledger(
         if not is_confirmed:
             click.confirm("Consent to a recovery?", abort=True)
         record_waiver_consent(storage, is_officer_waived)
-        record_recovery_consent(storage, manifest, may_discard_commits, are_trustees_waived)
+        record_recovery_consent(
+            storage, manifest, may_discard_commits, are_trustees_waived, kept_root
+        )
     click.echo(
         f"Consent recorded. Start this server; the ledger resumes once {manifest.quorum} of "
         f"{manifest.server_count} servers run with consent."

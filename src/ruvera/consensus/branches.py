@@ -1,20 +1,24 @@
 """Orders commits, also those that contradict each other after a recovery.
 
 Restored key directories can reuse terms, so a dropped branch may have the later term. But it lacks
-the Recovered entry that dropped it, and a quorum has signed that entry.
+the Recovered entry that dropped it, and a quorum has signed that entry. Only that retires a branch,
+in a recovery and in an export. Between any other two that contradict each other, people choose.
 """
 
 from collections.abc import Sequence
 from functools import lru_cache, partial
 
 from ruvera.consensus.log import Log
-from ruvera.consensus.messages import ProvedCommit, ProvedRecovery
+from ruvera.consensus.messages import CopySummary, ProvedCommit, ProvedRecovery
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.rejoin import is_recorded_recovery
 from ruvera.crypto.merkle import verify_inclusion
-from ruvera.election.checkpoint import hash_ledger_leaf, verify_checkpoint
+from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
+from ruvera.election.decision_entries import ElectionCancelled
+from ruvera.election.entries import ElectionClosed, decode_verdict, try_decode_entry
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.text.count_format import format_count
 
 MAX_CACHED_VERIFICATIONS = 64
 
@@ -28,14 +32,43 @@ def prove_commit(log: Log, holder: int) -> ProvedCommit | None:
     return ProvedCommit(holder, log.checkpoint, tuple(recoveries))
 
 
-def select_latest_commit(commits: Sequence[ProvedCommit]) -> ProvedCommit:
-    """Return the first of `commits` that no other supersedes.
+def summarize_copy(log: Log) -> CopySummary:
+    """Return what an operator must know of the commits of `log` to choose a branch."""
+    ballot_count, closed_index, _ = log.summarize_commits()
+    return CopySummary(
+        ballot_count, None if closed_index is None else log.prove_entry(closed_index)
+    )
 
-    A commit is superseded by one with all its recoveries and more, and otherwise by a higher rank.
+
+def is_retired(history: frozenset[bytes] | None, other: frozenset[bytes] | None) -> bool:
+    """Return whether `other` has all Recovered entries of `history`, and more. None is unknown."""
+    return history is not None and other is not None and history < other
+
+
+def is_dropped_by(commit: ProvedCommit, other: ProvedCommit) -> bool:
+    """Return whether `other` has retired `commit`, which is too long to be a prefix of it."""
+    return is_retired(commit.history, other.history) and any(
+        item.index <= commit.checkpoint.size and item.payload not in (commit.history or ())
+        for item in other.recoveries or ()
+    )
+
+
+def describe_branch(
+    checkpoint: Checkpoint, ballot_count: int, holders: Sequence[str], notes: Sequence[str] = ()
+) -> str:
+    """Return the text by which an operator chooses the branch that ends with `checkpoint`."""
+    counts = f"{format_count(ballot_count, 'ballot')} in {format_count(checkpoint.size, 'entry')}"
+    details = ", ".join([counts, *notes, f"held by {', '.join(holders)}"])
+    return f"root {checkpoint.root.hex()} ({details})"
+
+
+def select_latest_commit(commits: Sequence[ProvedCommit]) -> ProvedCommit:
+    """Return the first of `commits` that no other supersedes, which is the one to fetch first.
+
+    A commit is superseded by one that has retired it, and otherwise by a higher rank.
     """
     histories = {commit.history for commit in commits}
-    known = [history for history in histories if history is not None]
-    dropped = {history for history in known if any(history < other for other in known)}
+    dropped = {item for item in histories if any(is_retired(item, other) for other in histories)}
     return max((item for item in commits if item.history not in dropped), key=lambda c: c.rank)
 
 
@@ -66,3 +99,13 @@ class CommitVerifier:
             verify_inclusion(leaf_hash, item.index, checkpoint.size, item.proof, checkpoint.root)
             if not self._is_recovery(decode_consensus_entry(item.payload), item.index):
                 raise VerificationError(f"entry {item.index} is no recovery that a quorum signed")
+
+    def verify_summary(self, commit: ProvedCommit, summary: CopySummary) -> None:
+        """Require that the verified `commit` includes the close in `summary`, if that has one."""
+        if (item := summary.close) is None:
+            return
+        checkpoint, leaf_hash = commit.checkpoint, hash_ledger_leaf(item.payload, item.verdict)
+        verify_inclusion(leaf_hash, item.index, checkpoint.size, item.proof, checkpoint.root)
+        is_close = isinstance(try_decode_entry(item.payload), ElectionClosed | ElectionCancelled)
+        if not is_close or not decode_verdict(item.verdict).is_accepted:
+            raise VerificationError(f"entry {item.index} is no accepted close or cancellation")

@@ -3,10 +3,11 @@
 Only `ruvera recover`, or more faults than the ledger tolerates, can cause that.
 """
 
-from ruvera.consensus.branches import CommitVerifier, is_superseded, prove_commit
+from ruvera.consensus.branches import CommitVerifier, is_retired, is_superseded, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import CommitProof, CommitProofRequest, ProvedCommit
+from ruvera.consensus.mirror_slices import get_history
 
 
 def handle_proof_request(context: ReplicaContext, sender: int, request: CommitProofRequest) -> None:
@@ -25,6 +26,7 @@ class ForkDetector:
     Restored key directories can reuse terms, so a dropped commit may have the later term. Neither
     the servers that still hold it nor the malicious ones may halt the recovered ledger. A server
     that still consents is no part of that ledger, so one honest server's proof suffices for it.
+    That proof must retire its commits, since the operators choose between any other branches.
     """
 
     def __init__(self, context: ReplicaContext) -> None:
@@ -36,7 +38,13 @@ class ForkDetector:
     def list_provers(self) -> list[int]:
         """Return the servers that have proved a contradicting commit later than this server's."""
         own = prove_commit(self._context.log, self._context.server_index)
-        return [server for server, item in self._proved_commits.items() if is_superseded(own, item)]
+        has_consent = self._context.mode.has_recovery_consent
+        return [
+            server
+            for server, item in self._proved_commits.items()
+            if is_superseded(own, item)
+            and (not has_consent or is_retired(get_history(own), item.history))
+        ]
 
     def handle_commit_proof(self, sender: int, message: CommitProof) -> None:
         """Raise ForkError once enough servers prove that a later commit has other entries."""

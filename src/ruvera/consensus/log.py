@@ -2,10 +2,10 @@
 
 from array import array
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from copy import deepcopy
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.messages import Lock, LogRecord, View
@@ -46,6 +46,14 @@ MAX_PENDING_CALLBACKS = 1024
 MAX_UNFLUSHED_ENTRIES = 256
 
 
+class CommitSummary(NamedTuple):
+    """What the choice of a branch needs of the committed state."""
+
+    ballot_count: int
+    closed_index: int | None  # Of the close or the cancellation.
+    retired_digests: Collection[bytes]
+
+
 class StateMachine(Protocol):
     """The deterministic application of the log."""
 
@@ -73,6 +81,9 @@ class StateMachine(Protocol):
 
     def get_recovery_digest(self, size: int) -> bytes:
         """Return the recovery digest after the first `size` entries, committed or not."""
+
+    def summarize_commits(self) -> CommitSummary:
+        """Return the summary of the committed entries."""
 
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return the writer of a snapshot of the entries now committed, whose root is `root`."""
@@ -170,6 +181,10 @@ class Log:
     def get_recovery_digest(self, size: int) -> bytes:
         """Return the recovery digest of the election state after the first `size` entries."""
         return self._machine.get_recovery_digest(size) if self.recovery_indexes else b""
+
+    def summarize_commits(self) -> CommitSummary:
+        """Return the state machine's summary of the committed entries."""
+        return self._machine.summarize_commits()
 
     def get_nonce(self, server: int, size: int) -> bytes:
         """Return the latest nonce of `server` in the first `size` entries, or an empty one."""

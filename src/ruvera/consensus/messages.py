@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from ruvera.election.checkpoint import Checkpoint, QuorumKind
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, QuorumKind
 from ruvera.serialization import Bytes32, Index, Record, Signature, Term
 
 NONCE_SIZE = 16
@@ -360,6 +360,13 @@ class ProvedCommit(Record, frozen=True):
         return None if self.recoveries is None else frozenset(r.payload for r in self.recoveries)
 
 
+class CopySummary(Record, frozen=True):
+    """Accompanies a commit. `close` is its close or cancellation; `ballot_count` is a claim."""
+
+    ballot_count: Index = 0
+    close: ProvenEntry | None = None
+
+
 class OfferSent(Record, frozen=True, tag="ledger.offer_sent"):
     """Follows the LockOffer with `digest`, so a receiver that lacks that offer has lost it."""
 
@@ -376,7 +383,7 @@ class LockRequest(Record, frozen=True, tag="ledger.lock_request"):
     recovery_count: Index = 0
     offer_digest: bytes = b""
     lost_offer: OfferSent | None = None
-    # The sender lacks a recorded or mirrored commit, and must learn that the receiver lacks it too.
+    # The sender consents to a recovery or lacks a mirrored commit, and must see every copy.
     requires_offer: bool = False
 
 
@@ -384,6 +391,7 @@ class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
     """The sender serves `lock` and `commit` once it has replayed.
 
     It lacks `missing_commit`, which a peer has offered, and `lost_commit`, which it once had.
+    `kept_commit` is the prefix of `commit` that its operator has named.
     """
 
     lock: Lock | None
@@ -391,6 +399,8 @@ class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
     missing_commit: ProvedCommit | None = None
     is_replaying: bool = False
     lost_commit: ProvedCommit | None = None
+    summary: CopySummary = CopySummary()
+    kept_commit: ProvedCommit | None = None
 
 
 class CommitProofRequest(Record, frozen=True, tag="ledger.commit_proof_request"):

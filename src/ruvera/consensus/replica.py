@@ -146,7 +146,7 @@ class Replica:
         self._subscribe(FetchProbe, self._lock_transfer.handle_probe)
         self._subscribe(OfferSent, self._lock_transfer.handle_offer_sent)
         # This request alone is answered during the replay.
-        self._offer_sender = OfferSender(context)
+        self._offer_sender = OfferSender(context, self._lock_transfer.branch_choice)
         runtime.subscribe(LockRequest, self._handle_lock_request)
         self._subscribe(LockOffer, self._lock_transfer.handle_lock_offer)
         self._subscribe(BarrierRequest, self._barrier.handle_request)
@@ -385,7 +385,9 @@ class Replica:
             return description
         if not context.has_leader:
             refusal = transfer.describe_lost_commit()
-            return describe_missing_quorum(context.manifest, voters, refusal)
+            choice = transfer.branch_choice
+            branches = choice.describe_branches() if choice.copies.list_mirror_commits() else None
+            return describe_missing_quorum(context.manifest, voters, refusal, branches)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"
         required_prefix = context.safety.required_prefix

@@ -34,6 +34,7 @@ _PROVENANCE_KEY = b"ledger/provenance"
 _MISSING_COMMIT_KEY = b"ledger/missing-commit"
 _DISCARD_CONSENT_KEY = b"ledger/discard-consent"
 _TRUSTEE_WAIVER_KEY = b"ledger/trustee-waiver"
+_KEPT_BRANCH_KEY = b"ledger/kept-branch"
 _MIRROR_TOKENS_KEY = b"ledger/mirror-tokens"
 _INDEX_SIZE = 8
 _CHECKSUM_SIZE = 4
@@ -78,6 +79,14 @@ class MirrorTokens(Record, frozen=True):
     tokens: tuple[Bytes32, ...] = ()
 
 
+class KeptBranch(Record, frozen=True):
+    """The root that a consent to a recovery names, and its commit once anyone has shown that."""
+
+    root: Bytes32
+    commit: ProvedCommit | None = None
+
+
+_KEPT_BRANCH_DECODER = Decoder[KeptBranch | None](KeptBranch | None, "kept branch")
 _PROVENANCE_DECODER = Decoder[Provenance](Provenance, "provenance")
 _MISSING_COMMIT_DECODER = Decoder[ProvedCommit | None](ProvedCommit | None, "missing commit")
 _MIRROR_TOKENS_DECODER = Decoder[MirrorTokens](MirrorTokens, "mirror tokens")
@@ -209,6 +218,14 @@ class LedgerStore:
     def write_trustee_waiver(self, is_waived: bool) -> None:
         """Replace the value of `read_trustee_waiver`."""
         self._operations.append(Put(Table.METADATA, _TRUSTEE_WAIVER_KEY, bytes([is_waived])))
+
+    def read_kept_branch(self) -> KeptBranch | None:
+        """Return the branch that the last consent to a recovery named, if any."""
+        return self._read_row(_KEPT_BRANCH_DECODER, _KEPT_BRANCH_KEY, "the kept branch")
+
+    def write_kept_branch(self, branch: KeptBranch | None) -> None:
+        """Replace the value of `read_kept_branch`."""
+        self._operations.append(_encode_row(Table.METADATA, _KEPT_BRANCH_KEY, branch))
 
     def read_mirror_tokens(self) -> tuple[bytes, ...]:
         """Return the value of the last `write_mirror_tokens`, or no tokens."""

@@ -74,7 +74,7 @@ class VotePolicy:
             has_old_data=context.provenance.has_old_data,
             is_initialized_late=safety.is_initialized_late,
             may_recover_without_data=context.has_signed_close
-            or safety.may_discard_commits
+            or self._transfer.branch_choice.may_discard_lost_commit
             or self._transfer.mirror_offers.has_restored_log,
         )
 

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import lru_cache, partial
 
+from ruvera.consensus.log import CommitSummary
 from ruvera.election.entries import (
     ClusterOpened,
     ClusterReassigned,
@@ -135,6 +136,11 @@ class ElectionMachine(EntryPublisher):
         """Return the recovery digest after the first `size` entries, committed or not."""
         recoveries = reversed(self.get_speculative_state().recoveries)
         return next((item.recovery_digest for item in recoveries if item.ledger_index < size), b"")
+
+    def summarize_commits(self) -> CommitSummary:
+        """Return what the choice of a branch needs of `committed`."""
+        state = self.committed
+        return CommitSummary(state.ballot_count, state.closed_index, state.retired_digests)
 
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return the writer of a snapshot of the entries now committed, whose root is `root`.

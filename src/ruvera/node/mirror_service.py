@@ -44,7 +44,7 @@ class MirrorService:
     def handle_upload(self, upload: MirrorUpload) -> MirrorDemand:
         """Store what is needed of `upload`, or raise VerificationError."""
         first_index = self._transfer.handle_slice(
-            upload.token, upload.ledger_slice, upload.trustee_signature
+            upload.token, upload.ledger_slice, upload.trustee_signature, upload.summary
         )
         for item in upload.evidence:
             self._repair.restore_copy(item.cluster_id, item.draft, item.completion)

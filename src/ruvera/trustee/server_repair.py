@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from ruvera.api.evidence_batches import collect_batch, read_cluster_evidence
 from ruvera.api.mirror_messages import ClusterEvidence, MirrorDemand, MirrorUpload
+from ruvera.consensus.branches import summarize_copy
 from ruvera.consensus.mirror_slices import build_slice
 from ruvera.consensus.startup.trustee_offers import TrusteeSignature, compute_offer_digest
 from ruvera.crypto.hashing import hash_fields
@@ -90,7 +91,8 @@ class ServerRepair:
                 logger.info("uploading the entries from %d on to server %s", start, server.name)
                 item = build_slice(log, start, UPLOAD_SLICE_BYTES)
                 min_start = start + 1 if item is None else item.end_index
-                start = await self._send_slice(server, MirrorUpload(token, item))
+                upload = MirrorUpload(token, item, summary=summarize_copy(log))
+                start = await self._send_slice(server, upload)
 
     async def _send_slice(self, server: ServerInfo, upload: MirrorUpload) -> int | None:
         """Return the index from which `server` then demands entries, if any."""
@@ -118,4 +120,5 @@ class ServerRepair:
     ) -> MirrorUpload:
         """Return an upload with the checkpoint and its last entry."""
         log = self._ledger.log
-        return MirrorUpload(token, build_slice(log, log.committed_size), evidence)
+        last_slice = build_slice(log, log.committed_size)
+        return MirrorUpload(token, last_slice, evidence, summary=summarize_copy(log))

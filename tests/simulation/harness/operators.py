@@ -2,6 +2,7 @@
 
 import logging
 
+from ruvera.consensus.branches import prove_commit, select_latest_commit
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.election.closing_record import KeyDirectoryRecord
@@ -9,6 +10,7 @@ from ruvera.election.entries import encode_entry
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.violations import ViolationError
 from tests.simulation.harness.world import Disk, Host
+from tests.support.branch_choice import CHOICE_PREFIX, parse_branches
 from tests.support.ledgers import create_resumption
 
 logger = logging.getLogger(__name__)
@@ -16,6 +18,7 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S = 2
 # Twice the longest wait of a cold start.
 RECOVERY_DELAY_S = 120
+CHOICE_DELAY_S = 30
 
 
 class Operators:
@@ -32,6 +35,8 @@ class Operators:
             item.index for item in self._rng.sample(self._hosts, restored_count)
         ]
         self._last_complete_s = 0.0  # the last time at which no honest disk was empty
+        self._kept_root: bytes | None = None
+        self._last_unblocked_s = 0.0  # the last time at which no server asked for a choice
         self._world.expected_exits += (ForkError,)
         self._world.schedule(TICK_INTERVAL_S, self._handle_tick)
 
@@ -78,12 +83,13 @@ class Operators:
             host.restore_disk(backups[max(time_s for time_s in backups if time_s <= latest_time_s)])
         self.recover_ledger()
 
-    def recover_ledger(self) -> None:
+    def recover_ledger(self, kept_root: bytes | None = None) -> None:
         """Run `ruvera recover` on every honest server."""
         logger.info("the operators consent to a recovery")
         self._election.fault_names.append("recover_ledger")
         self._election.ledger.start_recovery()
-        self._last_complete_s = self._world.now_s
+        self._last_complete_s = self._last_unblocked_s = self._world.now_s
+        self._kept_root = kept_root
         for host in self._hosts:
             self._election.crash_server(host.index)
             self._record_consent(host)
@@ -93,9 +99,13 @@ class Operators:
     def _record_consent(self, host: Host) -> None:
         """A malicious server may never answer whether it has the lost commits."""
         election = self._election
-        may_discard_commits = bool(election.malicious_servers)
+        may_discard_commits = bool(election.malicious_servers or self._kept_root)
         record_recovery_consent(
-            host.disk, election.manifest, may_discard_commits, self._are_trustees_waived
+            host.disk,
+            election.manifest,
+            may_discard_commits,
+            self._are_trustees_waived,
+            self._kept_root,
         )
 
     def _handle_tick(self) -> None:
@@ -114,11 +124,39 @@ class Operators:
         if ledger.is_recovering and live_hosts == self._hosts:
             logger.info("the recovery is finished")
             ledger.finish_recovery(max(nodes, key=lambda node: node.context.state.size))
+        self._choose_branch_if_asked()
         # With an empty disk, a cold start needs the votes of the malicious servers.
         if all(node.context.replica._context.safety.has_data for node in nodes):
             self._last_complete_s = self._world.now_s
         elif self._world.now_s - self._last_complete_s > RECOVERY_DELAY_S:
             self.recover_ledger()
+
+    def _choose_branch_if_asked(self) -> None:
+        """Keep the trustees' branch unless they are waived, and else the latest honest server's."""
+        replicas = {x: x.program.context.replica for x in self._hosts if x.is_running}
+        blockers = {host: item.describe_blocker() or "" for host, item in replicas.items()}
+        blockers = {host: text for host, text in blockers.items() if text.startswith(CHOICE_PREFIX)}
+        if not blockers:
+            self._last_unblocked_s = self._world.now_s
+        if self._world.now_s - self._last_unblocked_s < CHOICE_DELAY_S:
+            return
+        commits = [c for item in replicas.values() if (c := prove_commit(item._context.log, 0))]
+        latest_root = select_latest_commit(commits).checkpoint.root if commits else None
+        branch = max(
+            (item for text in blockers.values() for item in parse_branches(text)),
+            key=lambda item: (
+                item.has_holder("trustee") and not self._are_trustees_waived,
+                item.root == latest_root,
+                item.size,
+            ),
+        )
+        logger.info("the operators keep %s", branch)
+        self._election.fault_names.append("keep_branch")
+        for host, text in blockers.items():
+            if branch.root == self._kept_root and "lacks the root" in text:
+                self._election.crash_server(host.index)
+                host.wipe_disk()
+        self.recover_ledger(branch.root)
 
     def _replace_halted_server(self, host: Host) -> None:
         ledger = self._election.ledger

@@ -9,11 +9,15 @@ from ruvera.election.manifest import Manifest
 
 
 def describe_missing_quorum(
-    manifest: Manifest, statuses: Mapping[int, VoterStatus], refusal: str | None = None
+    manifest: Manifest,
+    statuses: Mapping[int, VoterStatus],
+    refusal: str | None = None,
+    branches: str | None = None,
 ) -> str:
     """Say why the servers that replied have no leader, and what the operator must do.
 
-    `refusal` is the reason if they are enough for a cold start.
+    `refusal` is the reason if they are enough for a cold start. `branches` lists the copies of the
+    ledger if a mirror has shown one.
     """
     server_count, voters = manifest.server_count, statuses.values()
     quorum = count_required_signers(manifest, QuorumKind.COLD_START)
@@ -37,6 +41,12 @@ def describe_missing_quorum(
             for index, voter in sorted(statuses.items())
             if voter.has_data or voter.has_old_data
         ]
+        if branches is not None and not names:
+            return (
+                "recovery needs a choice: all servers that consent began with an empty data "
+                "directory, and no copy has the last commit that their key directories prove. "
+                f"Start a server or a mirror that has it, or keep one of these. {branches}"
+            )
         remedy = " or ".join(names) or (
             "a server that has its ledger, or else on a restored backup of a data directory, or "
             f"start a mirror. If that does not help, {manifest.quorum} operators can discard the "

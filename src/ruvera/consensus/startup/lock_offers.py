@@ -2,9 +2,10 @@
 
 from msgspec.structs import replace
 
-from ruvera.consensus.branches import prove_commit
+from ruvera.consensus.branches import prove_commit, summarize_copy
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedCommit
+from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.mode import StartupMode
 from ruvera.consensus.startup.rollback import read_recorded_commit
 from ruvera.crypto.hashing import hash_fields
@@ -14,8 +15,9 @@ from ruvera.serialization import encode
 class OfferSender:
     """An offer holds certificates, so it is repeated only once its receiver reports it lost."""
 
-    def __init__(self, context: ReplicaContext) -> None:
+    def __init__(self, context: ReplicaContext, choice: BranchChoice) -> None:
         self._context = context
+        self._choice = choice
         self._last_offers: dict[int, OfferSent] = {}
         self._recorded_commit = read_recorded_commit(context)
 
@@ -35,7 +37,7 @@ class OfferSender:
         if not (may_have_more or request.offer_digest or request.requires_offer):
             return
         offer = _build_stored_offer(context) if is_replaying else _build_offer(context)
-        offer = replace(offer, lost_commit=lost_commit)
+        offer = replace(offer, lost_commit=lost_commit, kept_commit=self._choice.find_kept_commit())
         digest, last = hash_offer(offer), self._last_offers.get(sender)
         if digest == request.offer_digest:
             self._last_offers.pop(sender, None)
@@ -55,7 +57,8 @@ def build_lock_request(context: ReplicaContext) -> LockRequest:
 
 def _build_offer(context: ReplicaContext) -> LockOffer:
     lock, commit = context.safety.lock, prove_commit(context.log, context.server_index)
-    return LockOffer(lock if lock.size else None, commit, context.missing_commit)
+    summary = summarize_copy(context.log)
+    return LockOffer(lock if lock.size else None, commit, context.missing_commit, summary=summary)
 
 
 def _build_stored_offer(context: ReplicaContext) -> LockOffer:

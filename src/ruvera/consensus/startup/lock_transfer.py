@@ -28,6 +28,7 @@ from ruvera.consensus.messages import (
     OfferSent,
 )
 from ruvera.consensus.safety import Prefix
+from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.lock_offers import build_lock_request
 from ruvera.consensus.startup.mirror_offers import MirrorOffers
 from ruvera.consensus.startup.mode import StartupEvent, StartupMode
@@ -75,11 +76,12 @@ class LockTransfer:
     """
 
     def __init__(self, context: ReplicaContext, on_log_changed: Callable[[], None]) -> None:
-        self.offers = OfferTable(context)
-        self.mirror_offers = MirrorOffers(context, self.offers)
+        self.branch_choice = BranchChoice(context)
+        self.offers = OfferTable(context, self.branch_choice)
+        self.mirror_offers = MirrorOffers(context, self.offers, self.branch_choice)
         self._context = context
         self._on_log_changed = on_log_changed
-        self._segments: list[LedgerSegment] = []
+        self._segments: dict[SegmentKind, LedgerSegment] = {}
         self._requests: dict[int, _Request] = {}
         self._reply_durations_s: dict[int, float] = {}
         self._slice_sizes: defaultdict[int, SliceSize] = defaultdict(SliceSize)
@@ -91,9 +93,14 @@ class LockTransfer:
 
     @property
     def is_pending(self) -> bool:
-        """Whether this server has yet to fetch what a peer or a mirror offers."""
-        is_peer_pending = self.offers.target is not None or self.offers.is_waiting_for_replay
-        return is_peer_pending or self.mirror_offers.is_pending
+        """Whether this server has yet to fetch what a peer or a mirror offers, or would drop it."""
+        return (
+            self.offers.target is not None
+            or self.offers.is_waiting_for_replay
+            or self.mirror_offers.is_pending
+            or self._lacks_segment(SegmentKind.OPENING)
+            or self.branch_choice.is_pending
+        )
 
     def may_follow_leader(self) -> bool:
         """Return False until a consenting server has first fetched the latest offered branch."""
@@ -112,6 +119,11 @@ class LockTransfer:
         context, target = self._context, self.offers.target
         if (target is None or self.offers.is_target_lost) and self.mirror_offers.is_pending:
             return self.mirror_offers.describe_blocker()
+        is_fetching = target is not None and not (
+            self.offers.is_target_lost or self.offers.is_contradicting(target)
+        )
+        if not is_fetching and (description := self.branch_choice.describe_blocker()):
+            return description
         if target is None or (self.offers.is_target_lost and not context.mode.has_recovery_consent):
             return None
         name = context.manifest.servers[target.holder].name
@@ -148,7 +160,7 @@ class LockTransfer:
         self._next_poll_s = context.clock.get_time_s() + POLL_INTERVAL_S
         for kind in SegmentKind if context.mode.has_recovery_consent else ():
             if segment := load_segment(context.key_directory, context.manifest, kind):
-                self._segments.append(segment)
+                self._segments[kind] = segment
         commit, log = read_recorded_commit(context), context.log
         # A backup may hold the entries of a commit, and predate its certificate.
         if (
@@ -157,6 +169,7 @@ class LockTransfer:
             and log.has_prefix(item.size, item.root)
         ):
             self.adopt_certificate(item)
+        self.branch_choice.record_commit(self.branch_choice.copies.get_own_commit())
         self.offers.start()
         self.mirror_offers.start()
 
@@ -169,6 +182,7 @@ class LockTransfer:
             self._poll_count = 0
             self._requests.clear()
             self._progress.clear()
+            self.branch_choice.clear_copies()
             self.offers.clear_offers()
             self.mirror_offers.clear_offers()
         if now_s < self._next_poll_s:
@@ -238,7 +252,7 @@ class LockTransfer:
         )
 
     def _build_request(self) -> LockRequest:
-        requires_offer = self._context.mode.has_recovery_consent and self.offers.is_target_lost
+        requires_offer = self._context.mode.has_recovery_consent
         requires_offer |= self.mirror_offers.find_missing_commit() is not None
         return replace(build_lock_request(self._context), requires_offer=requires_offer)
 
@@ -300,13 +314,25 @@ class LockTransfer:
 
     def _restore_segments(self) -> None:
         """Append the opening and the close from the key directory, since no peer offers them."""
-        log = self._context.log
-        for segment in self._segments if self._context.mode.has_recovery_consent else ():
-            if log.committed_size < segment.required_size and segment.extends_log(log):
+        for kind, segment in self._segments.items():
+            # Rolled-back servers store the opening of their own branch, so the mirrors come first.
+            is_due = kind is not SegmentKind.OPENING or self.mirror_offers.has_heard_mirrors
+            if is_due and self._lacks_segment(kind):
                 logger.info("restoring %d entries with the key directory", segment.checkpoint.size)
                 self.replace_records(segment.first_index, segment.records)
                 self.adopt_certificate(segment.checkpoint)
                 self.offers.select_target()
+
+    def _lacks_segment(self, kind: SegmentKind) -> bool:
+        """Return whether to restore the segment of `kind`. No named root overrides a close."""
+        context, segment, choice = self._context, self._segments.get(kind), self.branch_choice
+        return (
+            segment is not None
+            and context.mode.has_recovery_consent
+            and context.log.committed_size < segment.required_size
+            and (kind is not SegmentKind.OPENING or choice.may_merge_root(segment.checkpoint.root))
+            and segment.extends_log(context.log)
+        )
 
     def replace_records(self, first_index: int, records: Sequence[LogRecord]) -> None:
         """Make the verified `records` the entries from `first_index` on."""
@@ -393,4 +419,5 @@ class LockTransfer:
         self._context.enter_term(certificate.term)
         self._context.adopt_certificate(certificate)
         self._context.apply_commits()
+        self.branch_choice.record_commit(self.branch_choice.copies.get_own_commit())
         self._polled_committed_size = self._context.log.committed_size

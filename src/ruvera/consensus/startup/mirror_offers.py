@@ -6,11 +6,13 @@ all mirrors share one timeout, and only certified entries extend that timeout.
 
 from math import inf
 
-from ruvera.consensus.branches import is_superseded, prove_commit
+from ruvera.consensus.branches import is_retired
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import ProvedCommit
+from ruvera.consensus.messages import CopySummary, ProvedCommit
 from ruvera.consensus.mirror_slices import get_history
+from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.offer_table import MAX_STALLED_POLLS, OfferTable
+from ruvera.consensus.startup.shown_copies import Holder, ShownCopy
 from ruvera.consensus.startup.trustee_offers import TrusteeOffers
 
 MIRROR_WAIT_S = 15.0
@@ -25,17 +27,18 @@ MIN_ENTRIES_PER_POLL = 16
 class MirrorOffers:
     """The mirrors that have contacted this server, and their verified commits."""
 
-    def __init__(self, context: ReplicaContext, peer_offers: OfferTable) -> None:
-        self.trustee_offers = TrusteeOffers(context, self.is_missing)
+    def __init__(
+        self, context: ReplicaContext, peer_offers: OfferTable, choice: BranchChoice
+    ) -> None:
+        self.trustee_offers = TrusteeOffers(context)
+        self._choice = choice
+        self._copies = choice.copies
         self._context = context
         self._peer_offers = peer_offers
         self._tokens = set(context.store.read_mirror_tokens())
         self._answered_tokens: set[bytes] = set()
         self._peer_times_s: dict[int, float] = {}
         self._deadline_s = self._reconnection_deadline_s = 0.0
-        # The highest commit of each history that no other offered history extends.
-        self._commits: dict[frozenset[bytes], ProvedCommit] = {}
-        self._contradicting_roots: set[bytes] = set()
         self._stalled_poll_count = 0.0
         self._max_log_size = 0
 
@@ -57,12 +60,18 @@ class MirrorOffers:
         """Whether this server must not yet vote in a cold start or a recovery."""
         has_time = self._stalled_poll_count < MAX_STALLED_POLLS
         is_fetching = has_time and self.find_missing_commit() is not None
-        return self.is_collecting or is_fetching or self.trustee_offers.is_pending
+        return self.is_collecting or is_fetching
+
+    @property
+    def has_heard_mirrors(self) -> bool:
+        """Whether each running mirror, known or not, has had the time to supply its entries."""
+        is_overdue = self._context.clock.get_time_s() >= self._reconnection_deadline_s
+        return is_overdue and self.may_merge_entries() and not self.is_pending
 
     @property
     def has_restored_log(self) -> bool:
         """Whether a mirror has shown a commit, and the log has the key directory's commit too."""
-        if not self._commits:
+        if not self._copies.list_mirror_commits():
             return False
         record = self._context.key_directory.read_record()
         size, root = record.committed_size, record.committed_root
@@ -95,49 +104,43 @@ class MirrorOffers:
             self._context.store.write_mirror_tokens(sorted(self._tokens))
             self._context.store.flush_writes()
 
-    def add_offer(self, token: bytes, commit: ProvedCommit | None) -> None:
+    def add_offer(self, token: bytes, commit: ProvedCommit | None, summary: CopySummary) -> None:
         """Record the verified `commit` of the mirror with `token`. An empty mirror has none."""
         if token in self._tokens:
             self._answered_tokens.add(token)
-        if commit is None or commit.checkpoint.root in self._contradicting_roots:
-            return
-        history = get_history(commit)
-        known = self._commits.get(history, commit)
-        commits = self._commits | {history: max(known, commit, key=lambda item: item.rank)}
-        self._commits = {
-            key: item for key, item in commits.items() if not any(key < other for other in commits)
-        }
+        if commit is not None:
+            holder = Holder(trustee=self.trustee_offers.find_trustee(token))
+            self._choice.add_copy(ShownCopy(holder, commit, summary))
 
     def clear_offers(self) -> None:
-        """Forget all offers, since this server is a member of a ledger that commits."""
-        self._commits.clear()
-        self._contradicting_roots.clear()
+        """Restart the timeout, since this server is a member of a ledger that commits."""
         self._stalled_poll_count = 0.0
 
     def find_missing_commit(self) -> ProvedCommit | None:
         """Return an offered commit that may extend this server's."""
-        return next(filter(self.is_missing, self._commits.values()), None)
+        return next(filter(self.is_missing, self._copies.list_mirror_commits()), None)
 
     def find_uncommitted_offer(self) -> ProvedCommit | None:
         """Return a missing commit that may be merged, and whose entries the log already has."""
         log = self._context.log
-        for commit in self._commits.values() if self.may_merge_entries() else ():
+        for commit in self._copies.list_mirror_commits() if self.may_merge_entries() else ():
             checkpoint = commit.checkpoint
             if self.is_missing(commit) and log.has_prefix(checkpoint.size, checkpoint.root):
                 return commit
         return None
 
     def is_missing(self, commit: ProvedCommit) -> bool:
-        """Return whether `commit` is longer than this server's, and has every known recovery."""
-        log, history = self._context.log, get_history(commit)
-        own_commit = prove_commit(log, self._context.server_index)
-        known_commits = [own_commit, *self._peer_offers.list_commits()]
-        return (
-            commit.checkpoint.size > log.committed_size
-            and commit.checkpoint.root not in self._contradicting_roots
-            and is_superseded(own_commit, commit)
-            and all(get_history(item) <= history for item in known_commits)
-            and not any(history < other for other in self._commits)
+        """Return whether `commit` may extend this server's, and has every known recovery.
+
+        A named root takes the place of the second condition.
+        """
+        copies, history = self._copies, get_history(commit)
+        if not (copies.may_extend_log(commit) and self._choice.may_fetch_commit(commit)):
+            return False
+        others = filter(copies.may_extend_log, copies.list_mirror_commits())
+        return self._choice.kept_root is not None or (
+            all(get_history(item) <= history for item in self._peer_offers.list_commits())
+            and not any(is_retired(history, item.history) for item in others)
         )
 
     def may_merge_entries(self) -> bool:
@@ -164,13 +167,12 @@ class MirrorOffers:
         self._stalled_poll_count = min(max(count, 0), MAX_STALLED_POLLS)
 
     def record_contradiction(self, commit: ProvedCommit) -> None:
-        """Stop waiting for `commit`, which contradicts this server's. Its mirror reports that."""
-        self._contradicting_roots.add(commit.checkpoint.root)
-        self._commits = {key: item for key, item in self._commits.items() if item != commit}
+        """Stop fetching `commit`, which contradicts this server's."""
+        self._copies.contradicting_roots.add(commit.checkpoint.root)
 
     def describe_blocker(self) -> str:
         """Say what this server expects of mirrors while `is_pending`."""
-        if self.trustee_offers.is_pending:
+        if self.trustee_offers.is_collecting:
             return self.trustee_offers.describe_blocker()
         if (commit := self.find_missing_commit()) is None:
             return f"cold start: waiting up to {MIRROR_WAIT_S:.0f} s for the mirrors' checkpoints"

@@ -4,6 +4,7 @@ import logging
 
 from ruvera.consensus.branches import CommitVerifier
 from ruvera.consensus.context import ReplicaContext
+from ruvera.consensus.messages import CopySummary
 from ruvera.consensus.mirror_slices import (
     LedgerSlice,
     build_slice,
@@ -38,7 +39,7 @@ class MirrorTransfer:
     @property
     def offer_nonce(self) -> bytes:
         """The nonce that a trustee signs with its checkpoint, or empty if none is awaited."""
-        return self._context.nonce if self._offers.trustee_offers.is_collecting else b""
+        return self._context.nonce if self._offers.trustee_offers.needs_signatures else b""
 
     def build_slice(self, start: int) -> LedgerSlice | None:
         """Return the commits from `start` on, or None unless this server has caught up."""
@@ -49,7 +50,11 @@ class MirrorTransfer:
         self._offers.register_token(token)
 
     def handle_slice(
-        self, token: bytes, ledger_slice: LedgerSlice | None, signature: TrusteeSignature | None
+        self,
+        token: bytes,
+        ledger_slice: LedgerSlice | None,
+        signature: TrusteeSignature | None,
+        summary: CopySummary,
     ) -> int | None:
         """Take a mirror's offer, and its entries if they are due, or raise VerificationError.
 
@@ -59,9 +64,12 @@ class MirrorTransfer:
             return None
         if ledger_slice is not None:
             verify_ledger_slice(self._verifier, ledger_slice)
-        self._offers.add_offer(token, None if ledger_slice is None else ledger_slice.commit)
+            self._verifier.verify_summary(ledger_slice.commit, summary)
         if signature is not None:
-            self._offers.trustee_offers.add_offer(signature, ledger_slice)
+            self._offers.trustee_offers.add_offer(token, signature, ledger_slice)
+        self._offers.add_offer(
+            token, None if ledger_slice is None else ledger_slice.commit, summary
+        )
         if ledger_slice is None:
             return None
         first_index = self._find_needed_index(ledger_slice)

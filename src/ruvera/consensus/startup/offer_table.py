@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from ruvera.consensus.branches import (
     CommitVerifier,
+    is_retired,
     is_superseded,
     prove_commit,
     select_latest_commit,
@@ -14,8 +15,10 @@ from ruvera.consensus.branches import (
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import Lock, LockOffer, ProvedCommit
 from ruvera.consensus.safety import list_locks
+from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.lock_offers import hash_offer
 from ruvera.consensus.startup.rollback import read_recorded_commit
+from ruvera.consensus.startup.shown_copies import Holder, ShownCopy
 from ruvera.errors import VerificationError
 
 # After this many polls without a verified slice, a transfer has stalled.
@@ -44,6 +47,7 @@ class _Part(Enum):
     COMMIT = auto()
     RELAYED_COMMIT = auto()
     LOST_COMMIT = auto()
+    KEPT_COMMIT = auto()
     LOCK = auto()
 
 
@@ -59,19 +63,19 @@ class OfferTable:
     malicious one gains nothing by offering one certificate after another.
     """
 
-    def __init__(self, context: ReplicaContext) -> None:
+    def __init__(self, context: ReplicaContext, choice: BranchChoice) -> None:
         # What this server must fetch before it votes in a cold start or a recovery.
         self.target: Target | None = None
         # Whether only a key directory proves `target`.
         self.is_target_lost = False
         self._context = context
+        self._choice = choice
         self._verifier = CommitVerifier(context.manifest)
         self._offers: dict[int, tuple[LockOffer, bytes]] = {}
         self._targets: dict[tuple[int, _Part], Target] = {}
         self._stall_counts: Counter[tuple[int, _Part] | bytes] = Counter()  # Also by root.
         self._replay_poll_counts: Counter[int] = Counter()
         self._answered_poll_counts: Counter[int] = Counter()
-        self._contradicting_roots: set[bytes] = set()
         if (commit := context.missing_commit) is not None:
             self._record_commit(commit.holder, _Part.COMMIT, commit)
 
@@ -105,9 +109,14 @@ class OfferTable:
             if commit.holder != sender or (commit.recoveries is None) != offer.is_replaying:
                 raise VerificationError("the offered commit has a false holder or recoveries")
             self._verifier.verify_commit(commit)
+            self._verifier.verify_summary(commit, offer.summary)
             self._record_commit(sender, _Part.COMMIT, commit)
+            if not offer.is_replaying:
+                self._choice.add_copy(ShownCopy(Holder(sender), commit, offer.summary))
         # Only its holder can complete a commit without recoveries, which may be a dropped one.
         others = {_Part.RELAYED_COMMIT: offer.missing_commit, _Part.LOST_COMMIT: offer.lost_commit}
+        if offer.kept_commit and offer.kept_commit.checkpoint.root == self._choice.kept_root:
+            others[_Part.KEPT_COMMIT] = offer.kept_commit
         for part, other in others.items():
             if other is not None and other.recoveries is not None:
                 self._verifier.verify_commit(other)
@@ -124,7 +133,6 @@ class OfferTable:
         self._stall_counts.clear()
         self._replay_poll_counts.clear()
         self._answered_poll_counts.clear()
-        self._contradicting_roots.clear()
         self.select_target()
 
     def select_target(self) -> None:
@@ -167,7 +175,7 @@ class OfferTable:
         sources.update(
             i
             for i, o in offers.items()
-            if o.commit and o.commit.checkpoint.root == target.lock.root
+            if any(c and c.checkpoint.root == target.lock.root for c in (o.commit, o.kept_commit))
         )
         # A later term's lock extends every commit, unless a recovery has dropped it.
         return sorted(sources or (higher if target.commit else ()))
@@ -194,18 +202,23 @@ class OfferTable:
 
     def record_contradiction(self, target: Target) -> None:
         """Record that `target` contradicts a commit of this server, and so cannot be fetched."""
-        self._contradicting_roots.add(target.lock.root)
+        self._choice.copies.contradicting_roots.add(target.lock.root)
 
     def is_contradicting(self, target: Target) -> bool:
         """Return whether `target` is known to contradict a commit of this server."""
-        return target.lock.root in self._contradicting_roots
+        return target.lock.root in self._choice.copies.contradicting_roots
 
     def has_other_branch(self, peer: int, rank: tuple[int, int]) -> bool:
         """Return whether the lock of `peer`, with `rank`, is known to contradict a commit here."""
         target = self._targets.get((peer, _Part.LOCK))
-        return target is not None and target.lock.rank == rank and self.is_contradicting(target)
+        if target is None or target.lock.rank != rank:
+            return False
+        return self.is_contradicting(target) or not self._may_fetch(peer, _Part.LOCK, target)
 
     def _record_commit(self, sender: int, part: _Part, commit: ProvedCommit) -> None:
+        self._choice.record_commit(commit)
+        if part is _Part.LOST_COMMIT:
+            self._choice.record_lost_commit(sender, commit)
         known = self._targets.get((sender, part))
         if known is None or known.commit is None or not is_superseded(commit, known.commit):
             self._targets[sender, part] = _create_commit_target(commit)
@@ -235,8 +248,26 @@ class OfferTable:
             is_lost = part is _Part.LOST_COMMIT and not log.has_prefix(lock.size, lock.root)
             return is_lost and is_search_over
 
-        items = self._targets.items()
-        return {k: t for k, t in items if not is_discarded(k[1], t.lock) and is_missing(t)}
+        return {
+            key: target
+            for key, target in self._targets.items()
+            if not is_discarded(key[1], target.lock)
+            and is_missing(target)
+            and self._may_fetch(*key, target)
+        }
+
+    def _may_fetch(self, sender: int, part: _Part, target: Target) -> bool:
+        """Return whether any consent allows `target`. A lock extends its holder's commit."""
+        choice = self._choice
+        if target.commit is not None:
+            # The search for a key directory's commit ends once the named root rules that out.
+            is_awaited = part is _Part.LOST_COMMIT and choice.kept_root is None
+            return is_awaited or choice.may_fetch_commit(target.commit)
+        commit = self._offers[sender][0].commit
+        is_allowed = (
+            commit is None or choice.copies.is_committed(commit) or choice.may_fetch_commit(commit)
+        )
+        return is_allowed and choice.may_merge_root(target.lock.root)
 
     def _has_expired(self, key: tuple[int, _Part]) -> bool:
         target = self._targets[key]
@@ -250,8 +281,7 @@ class OfferTable:
 def _lacks_recovery(target: Target, lost: Target, context: ReplicaContext) -> bool:
     """Return whether `lost` follows a recovery that may have dropped `target`."""
     commit = target.commit or prove_commit(context.log, context.server_index)
-    history = commit.history if commit else frozenset()
-    return history is not None and history < (lost.branch[1] or frozenset())
+    return is_retired(commit.history if commit else frozenset(), lost.branch[1])
 
 
 def _select_best(targets: Iterable[Target]) -> Target | None:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from ruvera.consensus.errors import CorruptLedgerError
 from ruvera.consensus.log import Log, StateMachine
-from ruvera.consensus.store import LedgerStore
+from ruvera.consensus.store import KeptBranch, LedgerStore
 from ruvera.election.checkpoint import is_valid_checkpoint
 from ruvera.election.manifest import Manifest
 from ruvera.runtime import Storage
@@ -42,10 +42,16 @@ def record_recovery_consent(
     manifest: Manifest,
     may_discard_commits: bool = False,
     are_trustees_waived: bool = False,
+    kept_root: bytes | None = None,
 ) -> None:
     """Let the server of `storage`, which must be stopped, vote in a recovery until it rejoins."""
     store = LedgerStore(storage)
     store.write_metadata(replace(store.read_metadata(manifest), has_recovery_consent=True))
     store.write_discard_consent(may_discard_commits)
     store.write_trustee_waiver(are_trustees_waived)
+    if kept_root is not None:
+        store.write_missing_commit(None)  # A holder that still runs offers it again.
+    stored = store.read_kept_branch()
+    if (stored and stored.root) != kept_root:
+        store.write_kept_branch(None if kept_root is None else KeptBranch(kept_root))
     store.flush_writes()

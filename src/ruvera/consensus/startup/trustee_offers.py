@@ -6,11 +6,9 @@ copy has that set and all that preceded it. A mirror's token proves no identity,
 signs its checkpoint, for one server process.
 """
 
-from collections.abc import Callable
 from math import inf
 
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.messages import ProvedCommit
 from ruvera.consensus.mirror_slices import LedgerSlice
 from ruvera.crypto.hashing import hash_fields
 from ruvera.crypto.signing import verify_signature
@@ -37,17 +35,12 @@ def compute_offer_digest(
 
 
 class TrusteeOffers:
-    """The trustees that have shown their checkpoints to this process.
+    """The trustees that have shown their checkpoints. BranchChoice requires their entries."""
 
-    `is_missing` tells whether this server has yet to fetch the entries of a commit.
-    """
-
-    def __init__(self, context: ReplicaContext, is_missing: Callable[[ProvedCommit], bool]) -> None:
+    def __init__(self, context: ReplicaContext) -> None:
         self._context = context
-        self._is_missing = is_missing
         self._is_waived = context.store.read_trustee_waiver()
-        # By trustee, its signed commit, or None for an empty copy.
-        self._commits: dict[int, ProvedCommit | None] = {}
+        self._tokens: dict[int, bytes] = {}  # By trustee.
         self._deadline_s = inf
 
     @property
@@ -56,40 +49,44 @@ class TrusteeOffers:
         context = self._context
         return (
             self._are_copies_required()
-            and len(self._commits) < context.manifest.trustee_count
+            and len(self._tokens) < context.manifest.trustee_count
             and context.clock.get_time_s() < self._deadline_s
         )
 
     @property
-    def is_pending(self) -> bool:
-        """Whether that consent waits for checkpoints, or for the entries of `t` of them."""
-        threshold = self._context.manifest.trustee_threshold
-        return self.is_collecting or (
-            self._are_copies_required() and len(self._list_fetched_trustees()) < threshold
-        )
+    def needs_signatures(self) -> bool:
+        """Whether a trustee has yet to identify its copy, which status names even if waived."""
+        context = self._context
+        is_complete = len(self._tokens) == context.manifest.trustee_count
+        return context.safety.has_recovery_consent and not is_complete
 
-    def add_offer(self, signature: TrusteeSignature, ledger_slice: LedgerSlice | None) -> None:
+    def add_offer(
+        self, token: bytes, signature: TrusteeSignature, ledger_slice: LedgerSlice | None
+    ) -> None:
         """Count the trustee that has signed `ledger_slice`, or raise VerificationError."""
         context, manifest, trustee = self._context, self._context.manifest, signature.trustee
-        if trustee in self._commits:
+        if self._tokens.get(trustee) == token:
             return
         if trustee >= manifest.trustee_count:
             raise VerificationError(f"trustee {trustee} is not in the manifest")
         digest = compute_offer_digest(manifest.digest, context.nonce, ledger_slice)
         verify_signature(manifest.trustees[trustee].signing_key, digest, signature.signature)
-        self._commits[trustee] = None if ledger_slice is None else ledger_slice.commit
-        if len(self._commits) == manifest.trustee_threshold:
+        self._tokens.setdefault(trustee, token)
+        if len(self._tokens) == manifest.trustee_threshold and self._deadline_s == inf:
             self._deadline_s = context.clock.get_time_s() + REMAINING_TRUSTEES_WAIT_S
 
+    def find_trustee(self, token: bytes) -> int | None:
+        """Return the index of the trustee whose first signed offer had `token`, if any."""
+        return next((index for index, item in self._tokens.items() if item == token), None)
+
     def describe_blocker(self) -> str:
-        """Name the trustees that this server waits for while `is_pending`."""
+        """Name the trustees that this server waits for while `is_collecting`."""
         manifest = self._context.manifest
-        trustees = list(self._commits) if self.is_collecting else self._list_fetched_trustees()
+        trustees = self._tokens
         names = (item.name for i, item in enumerate(manifest.trustees) if i not in trustees)
-        action = "shown" if self.is_collecting else "uploaded"
         return (
             f"recovery needs the ledger copies of {manifest.trustee_threshold} trustees, and "
-            f"{len(trustees)} have {action} theirs. "
+            f"{len(trustees)} have shown theirs. "
             f"Start `ruvera trustee run` of {', '.join(names)}"
             ". If too few can return, recover again with `ruvera recover --without-trustees`"
         )
@@ -100,8 +97,3 @@ class TrusteeOffers:
         return (
             safety.has_recovery_consent and not self._is_waived and safety.required_prefix is None
         )
-
-    def _list_fetched_trustees(self) -> list[int]:
-        return [
-            i for i, item in self._commits.items() if item is None or not self._is_missing(item)
-        ]
