@@ -1,4 +1,5 @@
 import asyncio
+import json
 import signal
 import socket
 import sys
@@ -13,9 +14,11 @@ from ruvera.audit.export import export_record
 from ruvera.audit.verify import verify_record
 from ruvera.client.api import ApiClient, ApiError, MissingEvidenceError, UnreachableError
 from ruvera.client.failover import HEDGE_DELAY_S
+from ruvera.election.files import encode_json_document
 from ruvera.election.manifest import encode_manifest
 from ruvera.election.result import build_result
 from ruvera.errors import InputError
+from tests.end_to_end.commands import run_ruvera
 from tests.server.support import TIMEOUT_S, wait_until
 from tests.support.elections import create_test_election
 from tests.support.https import start_https_server
@@ -65,6 +68,8 @@ class MockApi:
             return await handler(request)
         if resource == "evidence" and request.path not in self.bodies:
             return web.json_response({"error": "evidence_unreachable", "message": ""}, status=503)
+        if resource == "checkpoints":
+            return web.json_response({"status": "included"})
         if resource == "ledger":
             return web.Response(body=self._encode_ledger_page(int(request.query["start"])))
         if resource == "status":
@@ -325,3 +330,51 @@ async def test_export_adds_no_requests_while_the_answers_are_slow(api, tmp_path,
     monkeypatch.setattr(ApiClient, "get_committed_evidence", get_evidence_slowly)
     assert not await export_record(api.manifest, tmp_path / "record")
     assert max(pending_counts) < len(pending_counts)
+
+
+@pytest.mark.parametrize(
+    ("size_offset", "is_included", "expected_warning"),
+    [
+        (-2, True, None),
+        (-2, False, "have lost committed entries"),
+        (5, False, "a rollback is not ruled out"),
+    ],
+)
+async def test_saved_checkpoint_is_compared_with_the_ledger_without_a_quorum(
+    api, tmp_path, size_offset, is_included, expected_warning
+):
+    """K720."""
+    api.election.write(tmp_path / "election")
+    api.statuses = {(port, "checkpoints"): 503 for port in api.ports}
+    size = len(api.ledger.log) + size_offset
+    root = api.ledger.tree.get_root(size) if is_included else bytes(32)
+    data = encode_json_document(sign_checkpoint(api.election, 1, size, root))
+    (path := tmp_path / f"checkpoint-{api.manifest.digest.hex()[:16]}.json").write_bytes(data)
+    exit_code = 3 if expected_warning else 0
+    for command in ("result", "export --output record"):
+        arguments = f"{command} --election election"
+        output = await asyncio.to_thread(run_ruvera, tmp_path, arguments, exit_code)
+        assert expected_warning in output if expected_warning else "Warning" not in output
+    assert path.read_bytes() == data
+    for command, code in (("verify record", exit_code), ("certificate record --output out", 0)):
+        assert ("may have been rolled back" in run_ruvera(tmp_path, command, code)) != is_included
+    certificate = json.loads((tmp_path / "out/certificate.json").read_bytes())
+    assert certificate.get("unmatched_checkpoint_size") == (None if is_included else size)
+    assert ("rolled back" in (tmp_path / "out/certificate.html").read_text()) != is_included
+
+
+async def test_checkpoint_is_saved_over_a_slow_link_or_else_a_warning_says_so(api, tmp_path):
+    """K770."""
+
+    async def respond_slowly(request):
+        await asyncio.sleep(4)
+        return web.Response(body=api.bodies[request.path])
+
+    api.election.write(tmp_path / "election")
+    api.statuses = {(port, "checkpoints"): 503 for port in api.ports}
+    command = "result --election election"
+    assert "was not updated" in await asyncio.to_thread(run_ruvera, tmp_path, command)
+    api.statuses = {(port, "checkpoint"): 503 for port in api.ports[1:]}
+    api.faulty_handlers["checkpoint"] = respond_slowly
+    assert "Warning" not in await asyncio.to_thread(run_ruvera, tmp_path, command)
+    assert any(tmp_path.glob("checkpoint-*.json"))

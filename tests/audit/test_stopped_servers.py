@@ -13,6 +13,7 @@ from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
 from ruvera.election.entries import Recovered, TermStarted, Verdict, encode_entry, encode_verdict
+from ruvera.election.files import encode_json_document
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.evidence_table import build_evidence_writes
@@ -162,17 +163,27 @@ def test_contradiction_without_a_recovery_needs_a_root(
     assert "64 hexadecimal digits" in run_command(f"{EXPORT} a b --keep 12", 2).output
     assert not Path("exported").exists()
     root = next(item.root for item in branches if item.size == kept_size)
-    run_command(f"{EXPORT} a b --keep {root.hex()}")
+    run_command(f"{EXPORT} a b --keep {root.hex()}", 3)
     assert (len(list_indexes(".")), list_indexes("unconfirmed/1")) == (kept_size, unconfirmed)
 
 
-def test_named_root_does_not_override_a_close(ledger, write_directory):
+def test_close_prevails_and_the_record_shows_the_contradicting_commit(ledger, write_directory):
+    """K772."""
     write_directory("a", ledger.log, len(ledger.log))
     write_directory("b", [*ledger.log[:15], OTHER_ENTRY], 16, term=7)
-    closed, other = parse_branches(run_command(f"{EXPORT} a b", 1).output)
+    _, other = parse_branches(run_command(f"{EXPORT} a b --keep {'0' * 64}", 1).output)
     assert "lacks the close" in run_command(f"{EXPORT} a b --keep {other.root.hex()}", 1).output
-    run_command(f"{EXPORT} a b --keep {closed.root.hex()}")
-    run_command("verify exported")
+    assert "prove a rollback" in run_command(f"{EXPORT} a b", 3).output
+    assert "checkpoint of 16 ledger entries" in run_command("verify exported", 3).output
+
+
+def test_saved_checkpoint_is_compared_with_the_directories(ledger, write_directory):
+    """K772."""
+    write_directory("a", ledger.log, len(ledger.log))
+    data = encode_json_document(sign_checkpoint(ledger.election, 1, 16, bytes(32)))
+    Path(f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json").write_bytes(data)
+    assert "have lost committed entries" in run_command(f"{EXPORT} a", 3).output
+    assert "rolled back" in run_command("verify exported", 3).output
 
 
 def test_later_term_that_commits_less_keeps_the_longer_commit(ledger, write_directory):

@@ -31,22 +31,26 @@ class _Summary(NamedTuple):
         return is_reported or is_retired(other.history, self.history)
 
 
-def select_branch(
+def select_branches(
     election_format: ElectionFormat, branches: Sequence[CertifiedBranch], kept_root: bytes | None
-) -> CertifiedBranch | None:
-    """Return the one of the contradicting `branches` to confirm, or raise InputError."""
+) -> list[CertifiedBranch]:
+    """Return the one of the contradicting `branches` to confirm, and then the unretired others.
+
+    Raises InputError if that needs a `kept_root`. No root overrides a close.
+    """
     if len(branches) <= 1 and kept_root is None:
-        return branches[0] if branches else None
+        return list(branches)
     summaries = [_summarize_branch(election_format, branch) for branch in branches]
     candidates = [x for x in summaries if not any(other.has_retired(x) for other in summaries)]
-    if kept_root is None and len(candidates) == 1:
-        return candidates[0].branch
-    named = next((x for x in summaries if x.branch.checkpoint.root == kept_root), None)
-    if named is not None and (named.is_closed or not any(x.is_closed for x in candidates)):
-        return named.branch
+    closed = [item for item in candidates if item.is_closed]
+    selected = next((x for x in summaries if x.branch.checkpoint.root == kept_root), None)
+    if kept_root is None and len(closed or candidates) == 1:
+        (selected,) = closed or candidates
+    if selected is not None and (selected.is_closed or not closed):
+        return [selected.branch, *(item.branch for item in candidates if item is not selected)]
     if kept_root is None:
         cause = "the directories contradict each other, and no recovery explains that"
-    elif named is None:
+    elif selected is None:
         cause = "no branch ends with the root that --keep names"
     else:
         cause = "the named branch lacks the close or cancellation that another one has"

@@ -4,7 +4,8 @@ import msgspec
 
 from ruvera.api.responses import CANCELLED_MESSAGE
 from ruvera.audit.certificate import CERTIFICATE_VERSION
-from ruvera.audit.ledger_replay import LedgerReplay
+from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
+from ruvera.audit.saved_checkpoint import find_unmatched_checkpoint
 from ruvera.election.question import Question
 from ruvera.errors import VerificationError
 
@@ -25,14 +26,24 @@ class CancellationCertificate(msgspec.Struct, frozen=True, kw_only=True):
     server_count: int
     ledger_size: int
     ledger_root: str
+    unverified_subtotals: list[UnverifiedSubtotal] | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def unverified_ballot_count(self) -> int:
+        """The number of ballots whose evidence the record lacks."""
+        return sum(item.ballot_count for item in self.unverified_subtotals or ())
 
 
 class CancelledElectionError(VerificationError):
-    """A record has no result, because it proves `certificate`. Every check has passed."""
+    """A record has no result, because it proves `certificate`. Every possible check has passed.
 
-    def __init__(self, certificate: CancellationCertificate) -> None:
+    With `has_rollback`, it also shows a rollback that no recovery followed, or a possible one.
+    """
+
+    def __init__(self, certificate: CancellationCertificate, has_rollback: bool = False) -> None:
         super().__init__(f"{CANCELLED_MESSAGE}: {certificate.cancellation_reason}")
         self.certificate = certificate
+        self.has_rollback = has_rollback
 
 
 def build_cancellation_certificate(replay: LedgerReplay) -> CancellationCertificate | None:
@@ -49,4 +60,12 @@ def build_cancellation_certificate(replay: LedgerReplay) -> CancellationCertific
         server_count=manifest.server_count,
         ledger_size=state.closed_index + 1,
         ledger_root=replay.tree.get_root(state.closed_index + 1).hex(),
+        unverified_subtotals=replay.unverified_subtotals or msgspec.UNSET,
     )
+
+
+def raise_if_cancelled(replay: LedgerReplay) -> None:
+    """Raise CancelledElectionError if the ledger of the finished `replay` is cancelled."""
+    if certificate := build_cancellation_certificate(replay):
+        is_unmatched = find_unmatched_checkpoint(replay) is not None
+        raise CancelledElectionError(certificate, is_unmatched or replay.state.is_awaiting_recovery)

@@ -6,6 +6,7 @@ from typing import Any
 import msgspec
 
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
+from ruvera.audit.saved_checkpoint import find_unmatched_checkpoint
 from ruvera.election.amendments import Amended, AmendmentKind, AmendmentLog, PostalMarked
 from ruvera.election.operators import OperatorPowers, compute_operator_powers
 from ruvera.election.paper import PaperReport
@@ -82,6 +83,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     entry that completes the decryption, since the ledger grows until the servers stop.
     `is_officer_waived` means that voting never resumed after a recovery. `rollbacks` alone
     covers the entries after `ledger_size` too, since a rollback may be noticed only then.
+    `unmatched_checkpoint_size` is that of a saved checkpoint for which the ledger does not account.
     `set_ballot_count` is the number of counted ballots that were deposited with the trustees.
     `endorsing_trustees` verified the total, and are none if the servers held the whole key.
     `operators` is None for an earlier release, whose manifest could not name them.
@@ -107,6 +109,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
     outage_resolution_s: int | None = None
     recoveries: list[CertifiedRecovery]
     rollbacks: list[CertifiedRollback]
+    unmatched_checkpoint_size: int | msgspec.UnsetType = msgspec.UNSET
     is_officer_waived: bool
     trustee_names: list[str] = []
     trustee_threshold: int = 0
@@ -127,7 +130,7 @@ class ResultCertificate(msgspec.Struct, frozen=True, kw_only=True):
 def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCertificate:
     """Return the certificate of the finished `replay` and its verified `result`."""
     state, ledger_size = replay.state, replay.size_at_result
-    manifest = state.manifest
+    manifest, unmatched = state.manifest, find_unmatched_checkpoint(replay)
     return ResultCertificate(
         **describe_common_fields(state.amendments, state.amendment_indexes),
         result=result,
@@ -148,6 +151,7 @@ def build_certificate(replay: LedgerReplay, result: ElectionResult) -> ResultCer
             )
             for index, size in state.rollbacks
         ],
+        unmatched_checkpoint_size=unmatched.size if unmatched else msgspec.UNSET,
         is_officer_waived=state.is_officer_waived,
         trustee_names=[trustee.name for trustee in manifest.trustees],
         trustee_threshold=manifest.trustee_threshold,

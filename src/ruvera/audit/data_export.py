@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from ruvera.audit.branch_selection import CertifiedBranch, select_branch
+from ruvera.audit.branch_selection import CertifiedBranch, select_branches
 from ruvera.audit.election_format import ElectionFormat
 from ruvera.audit.ledger_spool import LedgerSpool
 from ruvera.consensus.store import LedgerStore
@@ -24,7 +24,12 @@ from ruvera.election.files import (
     write_new_file,
 )
 from ruvera.election.manifest import MANIFEST_FILE, Manifest
-from ruvera.election.record import CHECKPOINT_FILE, EVIDENCE_FILE, LEDGER_FILE
+from ruvera.election.record import (
+    CHECKPOINT_FILE,
+    EVIDENCE_FILE,
+    LEDGER_FILE,
+    SAVED_CHECKPOINT_FILE,
+)
 from ruvera.election.record_lines import EvidenceLine
 from ruvera.election.roll import ROLL_FILE, Roll
 from ruvera.errors import InputError, VerificationError
@@ -40,6 +45,7 @@ class ExportSummary(NamedTuple):
     confirmed_count: int
     unconfirmed_count: int
     lost_count: int
+    has_rollback: bool  # Whether a commit that no recovery has retired contradicts the record.
 
 
 def _extends(branch: LedgerSpool, other: LedgerSpool) -> bool:
@@ -106,8 +112,11 @@ class DataExport:
         """Write all files but the result. If no entry is confirmed, there is no checkpoint file."""
         write_new_file(directory / MANIFEST_FILE, self._format.encode_manifest(self._manifest))
         roll.write(directory / ROLL_FILE)
-        selected = select_branch(self._format, self._list_certified_branches(), kept_root)
-        checkpoint, confirmed, _ = selected or (None, self._create_branch(), ())
+        selected = select_branches(self._format, self._list_certified_branches(), kept_root)
+        checkpoint, confirmed, _ = selected[0] if selected else (None, self._create_branch(), ())
+        if has_rollback := len(selected) > 1:
+            data = encode_json_document(selected[1].checkpoint)
+            write_new_file(directory / SAVED_CHECKPOINT_FILE, data)
         if checkpoint is not None:
             write_new_file(directory / CHECKPOINT_FILE, encode_json_document(checkpoint))
         size = 0 if checkpoint is None else checkpoint.size
@@ -119,7 +128,7 @@ class DataExport:
             create_directory(branch_directory)
             self._write_entries(branch, first_index, branch.size, branch_directory)
             unconfirmed_count += branch.size - first_index
-        return ExportSummary(size, unconfirmed_count, lost_count)
+        return ExportSummary(size, unconfirmed_count, lost_count, has_rollback)
 
     def close(self) -> None:
         """Delete the temporary files."""

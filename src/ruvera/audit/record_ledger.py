@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from ruvera.api.voted_flags import compute_voted_flags
-from ruvera.audit.cancellation import CancelledElectionError, build_cancellation_certificate
+from ruvera.audit.cancellation import raise_if_cancelled
 from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.audit.record_reader import RecordReader, open_record
 from ruvera.audit.verify import verify_ledger
@@ -36,8 +36,7 @@ class RecordLedger:
 
     def get_receipts(self, voter_indexes: Sequence[int]) -> list[Receipt | None]:
         """Return the verified receipt of each voter, or None if it has none."""
-        if cancellation := build_cancellation_certificate(self._replay):
-            raise CancelledElectionError(cancellation)
+        raise_if_cancelled(self._replay)
         indexes = {voter: self._get_receipt_index(voter) for voter in voter_indexes}
         receipt_indexes = set(indexes.values())
         lines: dict[int | None, LedgerLine] = {

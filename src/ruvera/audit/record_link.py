@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from ruvera.election.record import RECORD_FILES, RESULT_FILE
+from ruvera.election.record import RECORD_FILES, RESULT_FILE, SAVED_CHECKPOINT_FILE
 from ruvera.errors import InputError
 
 _ARCHIVE_FILE = "record.zip"
@@ -39,7 +39,8 @@ def _write_archive(record_path: Path, archive_path: Path) -> None:
         return
     # Only the record's own files: the directory may also hold private ones.
     with zipfile.ZipFile(archive_path, "w", strict_timestamps=False) as archive:
-        for file_name in RECORD_FILES:
+        for file_name in (*RECORD_FILES, SAVED_CHECKPOINT_FILE):
             # A cancelled election has no result.
-            if file_name != RESULT_FILE or (record_path / file_name).exists():
+            is_optional = file_name in (RESULT_FILE, SAVED_CHECKPOINT_FILE)
+            if not is_optional or (record_path / file_name).exists():
                 archive.write(record_path / file_name, file_name)

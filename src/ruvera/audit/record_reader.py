@@ -1,9 +1,12 @@
 """Reads a record from a directory or a ZIP archive, with a bound on every read."""
 
 import io
+import json
 import shutil
 import zipfile
 import zlib
+from codecs import BOM_UTF8
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -16,7 +19,7 @@ import msgspec
 from ruvera.election.checkpoint import Checkpoint
 from ruvera.election.files import decode_versioned_json
 from ruvera.election.manifest import MANIFEST_FILE, decode_manifest
-from ruvera.election.record import CHECKPOINT_FILE, RECORD_FILES, RESULT_FILE
+from ruvera.election.record import CHECKPOINT_FILE, RECORD_FILES, RESULT_FILE, SAVED_CHECKPOINT_FILE
 from ruvera.election.result import RESULT_VERSION, ElectionResult
 from ruvera.election.roll import ROLL_FILE, compute_roll_file_size
 from ruvera.errors import InputError, VerificationError
@@ -57,13 +60,20 @@ class RecordFiles:
         """Return the content of the checkpoint file."""
         return _decode_json(self._read_document(CHECKPOINT_FILE), checkpoint_type, CHECKPOINT_FILE)
 
+    def read_saved_checkpoint(self) -> Checkpoint | None:
+        """Return the content of the exporter's saved checkpoint, if there is one."""
+        name = SAVED_CHECKPOINT_FILE
+        if not (self._root / name).is_file():
+            return None
+        return _decode_json(self._read_document(name), Checkpoint, name)
+
     def read_lines(self, file_name: str, line_type: type[T]) -> Iterator[T]:
         """Yield each JSON line of `file_name`."""
         stream = self._open_file(file_name)
         lines = iter(lambda: stream.readline(MAX_DOCUMENT_BYTES + 1), b"")
         for line_number, line in enumerate(lines, 1):
             description = f"{file_name} line {line_number}"
-            _check_size(line, description)
+            _check_document(line, description)
             yield _decode_json(line, line_type, description)
 
     def extract_roll(self, max_bytes: int) -> Path:
@@ -88,7 +98,7 @@ class RecordFiles:
 
     def _read_document(self, file_name: str) -> bytes:
         data = self._open_file(file_name).read(MAX_DOCUMENT_BYTES + 1)
-        _check_size(data, file_name)
+        _check_document(data, file_name)
         return data
 
 
@@ -99,6 +109,7 @@ class RecordReader:
         self.manifest = files.read_manifest(decode_manifest)
         self.result = files.read_result(ElectionResult, RESULT_VERSION)
         self.checkpoint = files.read_checkpoint(Checkpoint)
+        self.saved_checkpoint = files.read_saved_checkpoint()
         self.read_lines = files.read_lines
         self.extract_roll = partial(files.extract_roll, compute_roll_file_size(self.manifest))
 
@@ -142,7 +153,7 @@ def _treat_as_fault() -> Iterator[None]:
 def _check_archive_members(archive: zipfile.ZipFile) -> None:
     # With a duplicate or an alias such as "./result.json", an unzip program could extract a file
     # other than the verified one.
-    remaining_names = set(RECORD_FILES)
+    remaining_names = {*RECORD_FILES, SAVED_CHECKPOINT_FILE}
     for member in archive.infolist():
         if member.filename not in remaining_names or member.flag_bits & _ZIP_ENCRYPTED_FLAG:
             raise VerificationError(
@@ -156,9 +167,22 @@ def _check_archive_members(archive: zipfile.ZipFile) -> None:
         remaining_names.remove(member.filename)
 
 
-def _check_size(data: bytes, description: str) -> None:
+def _check_document(data: bytes, description: str) -> None:
+    """Refuse a duplicate key, of which another program could show the unverified value."""
+
+    def check_keys(pairs: list[tuple[str, object]]) -> None:
+        if len(dict(pairs)) < len(pairs):
+            key = Counter(key for key, _ in pairs).most_common(1)[0][0]
+            raise VerificationError(f"{description} has the duplicate key {key[:64]!r}")
+
     if len(data) > MAX_DOCUMENT_BYTES:
         raise VerificationError(f"{description} exceeds {MAX_DOCUMENT_BYTES} bytes")
+    try:
+        json.loads(
+            data.removeprefix(BOM_UTF8).decode(), object_pairs_hook=check_keys, parse_int=len
+        )
+    except (json.JSONDecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise VerificationError(f"{description} is malformed: {error}") from error
 
 
 def _decode_json(data: bytes, value_type: type[T], description: str) -> T:

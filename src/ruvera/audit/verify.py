@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from ruvera.audit.cancellation import CancelledElectionError, build_cancellation_certificate
+from ruvera.audit.cancellation import CancelledElectionError, raise_if_cancelled
 from ruvera.audit.certificate import ResultCertificate, build_certificate
 from ruvera.audit.ledger_replay import LedgerReplay, UnverifiedSubtotal
 from ruvera.audit.record_reader import RecordReader, open_record, open_record_files
@@ -77,12 +77,19 @@ def verify_record(
     record of a cancelled election raises CancelledElectionError.
     """
     open_verified = _select_verifier(path)
-    with open_verified(path, on_progress, expected_manifest_digest, receipts) as record:
-        subtotals = record.report.certificate.unverified_subtotals
+
+    def check_evidence(subtotals: Sequence[UnverifiedSubtotal]) -> None:
         if subtotals and not allows_lost_evidence:
             raise VerificationError(f"evidence of ledger entry {subtotals[0].ledger_index} is lost")
-        report: VerificationReport = record.report
-        return report
+
+    try:
+        with open_verified(path, on_progress, expected_manifest_digest, receipts) as record:
+            report: VerificationReport = record.report
+    except CancelledElectionError as error:
+        check_evidence(error.certificate.unverified_subtotals or ())
+        raise
+    check_evidence(report.certificate.unverified_subtotals)
+    return report
 
 
 def _select_verifier(path: Path) -> Callable[..., AbstractContextManager[Any]]:
@@ -123,8 +130,8 @@ def open_verified_record(
         # A record without a result fails below, with a message that denies any other fault.
         for receipt in receipts:
             _verify_receipt_is_counted(state, replay.tree, receipt)
-        if reader.result is None and (cancellation := build_cancellation_certificate(replay)):
-            raise CancelledElectionError(cancellation)
+        if reader.result is None:
+            raise_if_cancelled(replay)
         prefix = build_no_result_prefix(replay.unverified_subtotals)
         result = _verify_result(reader.result, state, prefix)
         certificate = build_certificate(replay, result)

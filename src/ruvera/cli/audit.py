@@ -6,14 +6,14 @@ from pathlib import Path
 
 import click
 
-from ruvera.audit.cancellation import CancellationCertificate, CancelledElectionError
+from ruvera.audit.cancellation import CancelledElectionError
 from ruvera.audit.certificate import describe_amendment
 from ruvera.audit.verify import (
     MissingResultFileError,
     ProgressCallback,
     VerificationReport,
 )
-from ruvera.cli.client_support import print_line
+from ruvera.cli.client_support import DEFECT_EXIT_CODE, print_line
 from ruvera.cli.election_format import (
     select_record_format,
 )
@@ -21,11 +21,9 @@ from ruvera.cli.path_types import EXISTING_FILE, EXISTING_PATH
 from ruvera.cli.result_output import print_paper_report, print_question_results
 from ruvera.errors import VerificationError
 from ruvera.page.certificate_text import CertificateText
-from ruvera.page.translation import load_english
+from ruvera.page.translation import format_message, load_english
 from ruvera.text.count_format import format_count
 
-# Click uses 1 for an error and 2 for wrong usage.
-DEFECT_EXIT_CODE = 3
 _PROGRESS_INTERVAL_S = 2.0
 # The pages print the fingerprint in groups that are separated by spaces.
 _FINGERPRINT_PATTERN = re.compile(r" *([0-9a-fA-F]{2} *){32}")
@@ -63,7 +61,7 @@ def verify_election(
 
     RECORD is a directory from `ruvera export`, or the ZIP archive from the status page. The exit
     status is 0 for a valid record, and 3 if its only defects are lost evidence, or a rollback that
-    no recovery followed.
+    no recovery followed or that its saved checkpoint does not rule out.
     """
     election_format = select_record_format(record_path)
     receipts = [election_format.load_receipt(path) for path in receipt_paths]
@@ -73,7 +71,9 @@ def verify_election(
         ) as record:
             report = record.report
     except CancelledElectionError as error:
-        print_cancellation(error.certificate, is_expected=fingerprint is not None)
+        print_cancellation(error, is_expected=fingerprint is not None)
+        if error.has_rollback or error.certificate.unverified_subtotals:
+            click.get_current_context().exit(DEFECT_EXIT_CODE)
         return
     except MissingResultFileError as error:
         raise VerificationError(
@@ -87,7 +87,8 @@ def verify_election(
     for path in receipt_paths:
         print_line(f"Receipt {path} is counted.")
     is_recovered = all(item.is_recovered for item in report.certificate.rollbacks)
-    if report.certificate.unverified_subtotals or not is_recovered:
+    is_matched = not report.certificate.unmatched_checkpoint_size
+    if report.certificate.unverified_subtotals or not (is_recovered and is_matched):
         click.get_current_context().exit(DEFECT_EXIT_CODE)
 
 
@@ -123,14 +124,25 @@ def print_report(report: VerificationReport, *, is_expected: bool) -> None:
     _print_fingerprint(report.result.manifest_digest, is_expected)
 
 
-def print_cancellation(certificate: CancellationCertificate, *, is_expected: bool) -> None:
+def print_cancellation(cancellation: CancelledElectionError, *, is_expected: bool) -> None:
     """Print the verdict on the record of a cancelled election, like `print_report`."""
+    certificate, warnings = cancellation.certificate, []
     click.echo("The election was CANCELLED. No ballot is counted, and nothing was decrypted.")
     print_line(f"Reason: {certificate.cancellation_reason}")
     print_line(
         f"Approved by the officer and the operators of {', '.join(certificate.server_names)}"
     )
-    click.echo(f"The record is valid: {certificate.ledger_size:,} ledger entries.")
+    if count := certificate.unverified_ballot_count:
+        values = {"count": f"{count:,}"}
+        warnings.append(format_message(load_english(), "cancellation.unverified", values))
+    if cancellation.has_rollback:
+        warnings.append("The servers may have been rolled back, so another ledger may exist.")
+    for warning in warnings:
+        click.echo(warning)
+    click.echo(
+        f"{'No other defect was found' if warnings else 'The record is valid'}: "
+        f"{certificate.ledger_size:,} ledger entries."
+    )
     _print_fingerprint(certificate.manifest_digest, is_expected)
 
 

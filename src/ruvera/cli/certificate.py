@@ -113,7 +113,7 @@ def certify_result(
             write_files = partial(
                 write_cancellation, replace(error.certificate, organization=organization)
             )
-            print_verdict = partial(print_cancellation, error.certificate)
+            print_verdict = partial(print_cancellation, error)
         else:
             certificate = replace(
                 record.report.certificate,

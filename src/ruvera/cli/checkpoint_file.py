@@ -4,67 +4,124 @@ import asyncio
 import os
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from ruvera.api.responses import ROLLBACK_MESSAGE
 from ruvera.cli.client_support import get_election_directory, print_line
-from ruvera.client.api import ApiClient, ApiError, UnreachableError
+from ruvera.client.api import DEFAULT_TIMEOUT_S, ApiClient
 from ruvera.client.rollback import commit_report, report_checkpoint
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
 from ruvera.election.files import encode_json_document, lock_path, read_bounded_file, replace_file
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError
+from ruvera.errors import InputError, RuveraError
 
-# The command's own work must not wait long for an update that the next command repeats.
-UPDATE_TIMEOUT_S = 3.0
+
+class SavedCheckpoint(NamedTuple):
+    """The file at `path`, and how the ledger relates to its `checkpoint`, or None if unknown."""
+
+    path: Path
+    checkpoint: Checkpoint | None = None
+    status: CheckpointStatus | None = None
+    is_damaged: bool = False
+    has_read_error: bool = False
+
+    @property
+    def is_rollback(self) -> bool:
+        """Whether it proves a rollback that no recovery has followed."""
+        return self.status is not None and self.status.is_rollback
+
+    @property
+    def is_unchecked(self) -> bool:
+        """Whether a checkpoint has yet to be compared with the ledger."""
+        return self.checkpoint is not None and self.status is None
+
+    @property
+    def is_defect(self) -> bool:
+        """Whether a rollback is proved, or the file could not rule one out."""
+        return self.is_rollback or self.is_unchecked or self.is_damaged or self.has_read_error
+
+    def print_warning(self) -> None:
+        """Say if `checkpoint` proves a rollback, or could not be compared."""
+        if self.is_rollback:
+            print_line(f"Warning: by {self.path}, {ROLLBACK_MESSAGE}", err=True)
+        elif self.is_unchecked:
+            print_line(
+                f"Warning: {self.path} could not be compared with the ledger, so a rollback is not "
+                "ruled out. Start a quorum of the servers, and repeat this command.",
+                err=True,
+            )
 
 
 def detect_rollback(manifest: Manifest) -> bool:
-    """Report the stored checkpoint, and return whether it proves a rollback. If so, say so.
+    """Report the stored checkpoint, and return whether it proves a rollback. Warn of any doubt."""
+    saved = report_saved_checkpoint(manifest)
+    saved.print_warning()
+    return saved.is_rollback
 
-    Only once the ledger has included or retired it does a later checkpoint replace it.
-    """
+
+def require_no_rollback(manifest: Manifest, action: str) -> None:
+    """Guard an irreversible step, which `action` names like "voting can resume"."""
+    saved = report_saved_checkpoint(manifest)
+    saved.print_warning()
+    if saved.is_rollback:
+        raise RuveraError(f"{action} only after the operators' recovery")
+    if saved.is_unchecked or saved.has_read_error:
+        raise RuveraError(f"{action} only once a quorum of servers has confirmed {saved.path}")
+
+
+def read_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
+    """Return the stored checkpoint without a status. Warn if its file is unusable."""
     directory = get_election_directory().resolve().parent
     path = directory / f"checkpoint-{manifest.digest.hex()[:16]}.json"
     try:
-        status = asyncio.run(_synchronize_file(manifest, path))
+        if not path.exists():
+            return SavedCheckpoint(path)
+        with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            checkpoint = msgspec.json.decode(read_bounded_file(path, "checkpoint"), type=Checkpoint)
+            if is_valid_checkpoint(manifest, checkpoint):
+                return SavedCheckpoint(path, checkpoint)
+        print_line(f"Warning: {path} is damaged, and the latest checkpoint replaces it.", err=True)
+        return SavedCheckpoint(path, is_damaged=True)
     except (InputError, OSError) as error:
         print_line(f"Warning: {path} cannot detect a rollback: {error}", err=True)
-        return False
-    is_rolled_back = status is not None and status.is_rollback
-    if is_rolled_back:
-        print_line(f"Warning: by {path}, {ROLLBACK_MESSAGE}", err=True)
-    return is_rolled_back
+        return SavedCheckpoint(path, has_read_error=True)
 
 
-async def _synchronize_file(manifest: Manifest, path: Path) -> CheckpointStatus | None:
-    stored, status = _read_checkpoint(manifest, path), None
-    if stored is not None:
-        status = await commit_report(manifest, stored)
-        if status is None or status.is_rollback:
-            return status
+def report_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
+    """Return the stored checkpoint with the status that a quorum gives it, if one runs.
+
+    Only once the ledger has included or retired it does a later checkpoint replace it.
+    """
+    saved = read_saved_checkpoint(manifest)
+    if saved.checkpoint is not None:
+        status = asyncio.run(commit_report(manifest, saved.checkpoint, DEFAULT_TIMEOUT_S))
+        saved = saved._replace(status=status)
+    # A file that could not be read may hold the only proof, unlike a damaged one.
+    if not (saved.is_rollback or saved.is_unchecked or saved.has_read_error):
+        try:
+            asyncio.run(_update_file(manifest, saved))
+        except (RuveraError, OSError) as error:
+            print_line(
+                f"Warning: {saved.path} was not updated, so it cannot detect a rollback of the "
+                f"latest entries: {error}",
+                err=True,
+            )
+    return saved
+
+
+async def _update_file(manifest: Manifest, saved: SavedCheckpoint) -> None:
+    path, stored, status = saved.path, saved.checkpoint, saved.status
     # A server's own copy of the election directory is often read-only.
-    if os.access(path.parent, os.W_OK):
-        with suppress(ApiError, UnreachableError, TimeoutError):
-            async with asyncio.timeout(UPDATE_TIMEOUT_S), ApiClient(manifest) as api:
-                latest = await api.get_checkpoint()
-                is_later = status is not CheckpointStatus.INCLUDED or (
-                    stored is not None and latest.size > stored.size
-                )
-                if is_later and await report_checkpoint(api, latest) is CheckpointStatus.INCLUDED:
-                    # `ruvera amend` locks the file's own directory for as long as it runs.
-                    with lock_path(get_election_directory()):
-                        replace_file(path, encode_json_document(latest))
-    return status
-
-
-def _read_checkpoint(manifest: Manifest, path: Path) -> Checkpoint | None:
-    if not path.exists():
-        return None
-    with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-        checkpoint = msgspec.json.decode(read_bounded_file(path, "checkpoint"), type=Checkpoint)
-        if is_valid_checkpoint(manifest, checkpoint):
-            return checkpoint
-    print_line(f"Warning: {path} is damaged, and the latest checkpoint replaces it.", err=True)
-    return None
+    if not os.access(path.parent, os.W_OK):
+        return
+    async with ApiClient(manifest) as api:
+        latest = await api.get_checkpoint()
+        is_later = status is not CheckpointStatus.INCLUDED or (
+            stored is not None and latest.size > stored.size
+        )
+        if is_later and await report_checkpoint(api, latest) is CheckpointStatus.INCLUDED:
+            # `ruvera amend` locks the file's own directory for as long as it runs.
+            with lock_path(get_election_directory()):
+                replace_file(path, encode_json_document(latest))

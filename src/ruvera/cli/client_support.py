@@ -32,6 +32,9 @@ def create_manifest_option(load: Callable[[Path], Manifest]) -> Callable[[FC], F
     )
 
 
+# Click uses 1 for an error and 2 for wrong usage.
+DEFECT_EXIT_CODE = 3
+
 manifest_option = create_manifest_option(load_current_manifest)
 code_option = click.option(
     "--code",

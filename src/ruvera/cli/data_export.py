@@ -31,8 +31,8 @@ def export_data_directories(
     include_result: bool,
     declared_lost_count: int,
     kept_root: bytes | None,
-) -> None:
-    """Write the record to `output_directory`, and report what it lacks."""
+) -> bool:
+    """Write the record, and report what it lacks. Return whether that includes a commit."""
     election_format = select_format(manifest)
     if any(output_directory.resolve().is_relative_to(path.resolve()) for path in data_directories):
         raise InputError("--output must be outside the data directories")
@@ -83,6 +83,13 @@ def export_data_directories(
         click.echo("The confirmed entries hold no result. Only running servers can decrypt one.")
     if summary.confirmed_count:
         click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")
+    if summary.has_rollback:
+        click.echo(
+            "Warning: the directories prove a rollback that no recovery followed. The ballots of "
+            f"the other branch, in {output_directory / UNCONFIRMED_DIRECTORY}, may have receipts.",
+            err=True,
+        )
+    return summary.has_rollback
 
 
 def _copy_database(data_directory: Path, copy_path: Path) -> None:

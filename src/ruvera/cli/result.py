@@ -1,14 +1,17 @@
 """`ruvera result`: the final counts and the decision."""
 
 import asyncio
+from contextlib import suppress
 from http import HTTPStatus
 
 import click
 
 from ruvera.api.responses import CANCELLED_CODE, ResultResponse
+from ruvera.audit.saved_checkpoint import compare_with_servers
 from ruvera.cli.api_query import server_option
-from ruvera.cli.checkpoint_file import detect_rollback
+from ruvera.cli.checkpoint_file import SavedCheckpoint, report_saved_checkpoint
 from ruvera.cli.client_support import (
+    DEFECT_EXIT_CODE,
     json_option,
     manifest_option,
     print_json,
@@ -29,11 +32,13 @@ from ruvera.errors import RuveraError, VerificationError
 def show_result(
     manifest: Manifest, server_index: int | None, all_servers: bool, use_json: bool
 ) -> None:
-    """Print the result of a closed election."""
+    """Print the result of a closed election.
+
+    Exits with status 3 if the saved checkpoint proves a rollback, or cannot rule one out.
+    """
     if all_servers and server_index is not None:
         raise click.UsageError("--all-servers and --server are mutually exclusive")
-    if server_index is None:
-        detect_rollback(manifest)
+    saved = _check_saved_checkpoint(manifest) if server_index is None else None
     result = asyncio.run(
         _compare_results(manifest) if all_servers else _fetch_result(manifest, server_index)
     )
@@ -45,7 +50,25 @@ def show_result(
         )
     if use_json:
         print_json(result)
-        return
+    else:
+        _print_result(manifest, result)
+    if saved is not None and saved.is_defect:
+        click.get_current_context().exit(DEFECT_EXIT_CODE)
+
+
+def _check_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
+    """A result needs only f + 1 servers, so without a quorum this reads the ledger itself."""
+    saved = report_saved_checkpoint(manifest)
+    if saved.checkpoint is not None and saved.status is None:
+        with suppress(RuveraError, OSError):
+            saved = saved._replace(
+                status=asyncio.run(compare_with_servers(manifest, saved.checkpoint))
+            )
+    saved.print_warning()
+    return saved
+
+
+def _print_result(manifest: Manifest, result: ResultResponse) -> None:
     print_question_results(manifest.questions, result)
     print_line(f"Turnout: {result.ballot_count:,} of {result.member_count:,}")
     print_paper_report(manifest.questions, result.paper, result.ballot_count)

@@ -26,14 +26,16 @@ async def report_checkpoint(api: ApiClient, checkpoint: Checkpoint) -> Checkpoin
     )
 
 
-async def commit_report(manifest: Manifest, checkpoint: Checkpoint) -> CheckpointStatus | None:
-    """Repeat `report_checkpoint` until any report has committed, for at most REPORT_TIMEOUT_S.
+async def commit_report(
+    manifest: Manifest, checkpoint: Checkpoint, timeout_s: float = REPORT_TIMEOUT_S
+) -> CheckpointStatus | None:
+    """Repeat `report_checkpoint` until any report has committed, for at most `timeout_s`.
 
     Return the last status, or None if too few servers answered.
     """
     status = None
     try:
-        async with asyncio.timeout(REPORT_TIMEOUT_S), ApiClient(manifest) as api:
+        async with asyncio.timeout(timeout_s), ApiClient(manifest) as api:
             while (status := await report_checkpoint(api, checkpoint)) is (
                 CheckpointStatus.CONTRADICTING
             ):

@@ -38,6 +38,8 @@ LEDGER_FILE = "ledger.jsonl"
 EVIDENCE_FILE = "evidence.jsonl"
 RESULT_FILE = "result.json"
 RECORD_FILES = (MANIFEST_FILE, ROLL_FILE, CHECKPOINT_FILE, LEDGER_FILE, EVIDENCE_FILE, RESULT_FILE)
+# Optional: a checkpoint of the exporter that the ledger neither includes, retires nor reports.
+SAVED_CHECKPOINT_FILE = "saved-checkpoint.json"
 MISSING_EVIDENCE_WAIT_S = 30.0
 _ROLL_CHUNK_BYTES = 1 << 20
 _ENTRIES_PER_READ = 1000

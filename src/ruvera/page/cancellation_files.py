@@ -49,9 +49,12 @@ def _render_page(
         "auditor_label": translate("certificate.auditor"),
     }
     headings = (item.get_wording(translation.language).heading for item in certificate.questions)
+    count = certificate.unverified_ballot_count
+    warning = escape(translate("cancellation.unverified", count=count))
     template = (files("ruvera.page") / "cancellation.html").read_text(encoding="utf-8")
     return Template(template).substitute(
         {name: escape(value) for name, value in plain_fields.items()},
         navigation=navigation,
+        warning=f'<p class="effect">{warning}</p>' if count else "",
         questions="\n".join(f'<li dir="auto">{escape(heading)}</li>' for heading in headings),
     )

@@ -87,6 +87,8 @@ class CertificateText:
             self.translate("certificate.rollback", entry=str(item.ledger_index))
             for item in self.certificate.rollbacks
         ]
+        if isinstance(size := self.certificate.unmatched_checkpoint_size, int):
+            rollbacks.append(self.translate("certificate.unmatched_checkpoint", count=size))
         return [*filter(None, [self._describe_unverified_ballots()]), *rollbacks]
 
     def describe_conduct(self) -> list[tuple[str, list[str]]]:
