@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import time
 from collections import Counter
 from functools import partial
@@ -66,10 +67,22 @@ async def report_seen_checkpoints(election, expected_statuses):
     election.expect_condition(statuses == expected_statuses, f"the reports were {statuses}")
 
 
-async def recover_and_resume(election):
+async def find_own_root(election, server):
+    """Return the root of the servers' branch, once the status of `server` asks for a choice."""
+    while True:
+        blockers = (await election.wait_for_json(server, "/v1/status"))["blockers"]
+        if match := re.search(r"root (\w+) \([^)]*held by server ", " ".join(blockers)):
+            return match[1]
+        await asyncio.sleep(0.1)
+
+
+async def recover_and_resume(election, drops_running_mirror=False):
     election.history.faults.append((time.time(), "recover"))
     await election.kill_all_servers()
     await recover_servers(election, election.servers)
+    if drops_running_mirror:
+        root = await find_own_root(election, election.servers[0])
+        await recover_servers(election, election.servers, "--keep", root)
     await resume_voting(election, election.servers[0])
 
 
@@ -175,7 +188,7 @@ async def report_rollback_by_mirror(election):
     await expect_progress(election, reported_s + 3, reported_s + 10, is_expected=False)
     await election.run_command("status", "--election", "election", expected_status=3)
     await report_seen_checkpoints(election, {"included", "reported"})
-    await recover_and_resume(election)
+    await recover_and_resume(election, drops_running_mirror=True)
     await report_seen_checkpoints(election, {"included", "retired"})
     status = await election.mirror.wait_for_status(problem=None)
     election.expect_condition(status["dropped_entry_count"], "the mirror keeps no dropped entry")
@@ -223,8 +236,9 @@ async def return_to_stopped_mirror(election):
     history.responses = [item for item in history.responses if item.time_s < rollback_s]
     history.dropped_ledger = []
     history.faults.append((time.time(), "recover"))
+    root = (await election.mirror.wait_for_status())["ledger_root"]
     for server in election.servers:
-        options = ("--yes", "--discard-unavailable-commits")
+        options = ("--yes", "--discard-unavailable-commits", "--keep", root)
         await election.run_operator_command(server, "recover", *options)
     await election.start_servers(election.servers)
     await resume_voting(election, election.servers[0])
