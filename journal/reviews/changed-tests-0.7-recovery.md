@@ -13,3 +13,5 @@ No test is deleted, and no fault, limit or seed is changed. Each of these relied
 | `independent/rollback_scenarios.py`: `report_rollback_by_mirror`, `return_to_stopped_mirror` | The operators name a root. |
 | `simulation/harness/operators.py` | After 30 s of `recovery needs a choice`, the operators name a root, and empty a directory that contradicts it. No monitor is changed. |
 | `audit/test_export.py` | Its mock also answers `POST /v1/checkpoints`. |
+| `admin/scripted_election.py` | It has no checkpoint to save, so it skips the update, whose failure now prints a warning. |
+| `page/test_site.py` | The unsupported version of a translation is now 7. |

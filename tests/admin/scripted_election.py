@@ -5,6 +5,7 @@ import shutil
 from itertools import count
 from pathlib import Path
 from random import Random
+from unittest.mock import AsyncMock
 
 import msgspec
 from msgspec.structs import replace
@@ -65,6 +66,7 @@ class ScriptedElection:
             "decisions.RETRY_DELAY",
         ):
             monkeypatch.setattr(f"ruvera.client.{name}_S", 0)
+        monkeypatch.setattr("ruvera.cli.checkpoint_file._update_file", AsyncMock())
 
     @property
     def log(self):

@@ -26,7 +26,7 @@ def statuses(election, monkeypatch):
     path = Path(FIRST, f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json")
     path.write_bytes(encode_json_document(ledger.create_checkpoint()))
 
-    async def commit_report(_manifest, _checkpoint):
+    async def commit_report(_manifest, _checkpoint, _timeout_s):
         return answers.pop(0)
 
     monkeypatch.setattr("ruvera.cli.checkpoint_file.commit_report", commit_report)
@@ -54,6 +54,13 @@ def test_command_refuses_a_ledger_that_the_checkpoint_contradicts(
     error = run_command(f"{command} --election {FIRST}/election", 1).stderr
     assert "only after the operators' recovery" in error
     assert len(election.ledger.log) == ledger_size and not Path("new.csv").exists()
+
+
+def test_count_refuses_a_checkpoint_that_cannot_be_compared(election, run_command, statuses):
+    statuses.append(None)
+    error = run_command(f"{COUNT} --yes --election {FIRST}/election", 1).stderr
+    assert "only once a quorum of servers has confirmed" in error
+    assert election.ledger.state.decisions.paper is None
 
 
 def test_count_detects_a_rollback_during_its_prompt(election, run_command, statuses):

@@ -8,8 +8,9 @@ import click
 
 from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.cli.api_query import query_api
+from ruvera.cli.checkpoint_file import require_no_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option
-from ruvera.cli.officer_support import officer_key_option, require_no_rollback
+from ruvera.cli.officer_support import officer_key_option
 from ruvera.cli.server import data_option, election_option, keys_option
 from ruvera.client.abandonment import fetch_abandonment_status, send_abandonment_consent
 from ruvera.election.manifest import Manifest

@@ -18,7 +18,7 @@ from ruvera.admin.officer_key import get_default_key_path, load_officer_key
 from ruvera.archive.amendments import read_lost_amendments
 from ruvera.audit.certificate import describe_amendment
 from ruvera.cli import officer_support
-from ruvera.cli.checkpoint_file import detect_rollback
+from ruvera.cli.checkpoint_file import detect_rollback, require_no_rollback
 from ruvera.cli.client_support import (
     format_time,
     get_election_directory,
@@ -201,7 +201,7 @@ def resume_voting(manifest: Manifest, officer_key_path: Path | None, is_confirme
         click.echo("No recovery awaits the officer.")
         return
     session = create_session(manifest, officer_key_path)
-    officer_support.require_no_rollback(manifest, "voting can resume")
+    require_no_rollback(manifest, "voting can resume")
     with session.open_step():
         recovery_digest = session.recovery.digest
     if recovery_digest is None:

@@ -16,8 +16,9 @@ from ruvera.cli.approvals import (
     submit_approvals,
     yes_option,
 )
+from ruvera.cli.checkpoint_file import require_no_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
-from ruvera.cli.officer_support import officer_key_option, require_no_rollback
+from ruvera.cli.officer_support import officer_key_option
 from ruvera.client.decisions import fetch_decision_status, submit_decision
 from ruvera.election.decision_entries import (
     MAX_REASON_LENGTH,

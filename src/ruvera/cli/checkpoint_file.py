@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from ruvera.api.responses import ROLLBACK_MESSAGE
+from ruvera.audit.server_ledger import compare_with_servers
 from ruvera.cli.client_support import get_election_directory, print_line
 from ruvera.client.api import DEFAULT_TIMEOUT_S, ApiClient
 from ruvera.client.rollback import commit_report, report_checkpoint
@@ -63,12 +64,22 @@ def detect_rollback(manifest: Manifest) -> bool:
 
 def require_no_rollback(manifest: Manifest, action: str) -> None:
     """Guard an irreversible step, which `action` names like "voting can resume"."""
-    saved = report_saved_checkpoint(manifest)
-    saved.print_warning()
+    saved = check_saved_checkpoint(manifest)
     if saved.is_rollback:
         raise RuveraError(f"{action} only after the operators' recovery")
     if saved.is_unchecked or saved.has_read_error:
         raise RuveraError(f"{action} only once a quorum of servers has confirmed {saved.path}")
+
+
+def check_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
+    """Do `report_saved_checkpoint`, read the ledger itself if no quorum runs, and warn."""
+    saved = report_saved_checkpoint(manifest)
+    if saved.checkpoint is not None and saved.status is None:
+        with suppress(RuveraError, OSError):
+            status = asyncio.run(compare_with_servers(manifest, saved.checkpoint))
+            saved = saved._replace(status=status)
+    saved.print_warning()
+    return saved
 
 
 def read_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:

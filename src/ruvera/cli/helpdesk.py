@@ -12,7 +12,7 @@ from ruvera.admin.mail.ledger_view import fetch_complete_amendments
 from ruvera.admin.new_member import list_unknown_additions
 from ruvera.api.officer_responses import VotedFlag
 from ruvera.cli.api_query import query_api
-from ruvera.cli.checkpoint_file import detect_rollback
+from ruvera.cli.checkpoint_file import detect_rollback, require_no_rollback
 from ruvera.cli.client_support import get_election_directory
 from ruvera.cli.election_format import (
     any_manifest_option,
@@ -28,7 +28,6 @@ from ruvera.cli.officer_support import (
     codes_option,
     open_history,
     print_fields,
-    require_no_rollback,
 )
 from ruvera.cli.termination import interrupt_on_termination
 from ruvera.client.api import UnreachableError

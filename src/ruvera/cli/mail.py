@@ -23,8 +23,9 @@ from ruvera.admin.mail.sender import MailSender
 from ruvera.admin.mail.settings import MailSettings, encode_address, load_mail_settings
 from ruvera.admin.mail.smtp import SmtpConnection, create_tls_context
 from ruvera.admin.mail.template import BUILT_IN_DIRECTORY, MessageKind
+from ruvera.cli.checkpoint_file import require_no_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
-from ruvera.cli.officer_support import codes_option, open_history, require_no_rollback
+from ruvera.cli.officer_support import codes_option, open_history
 from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.cli.termination import run_until_terminated
 from ruvera.client.api import ApiClient

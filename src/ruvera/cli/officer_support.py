@@ -9,14 +9,13 @@ import click
 from ruvera.admin.amendment_history import AmendmentHistory
 from ruvera.admin.codes_file import CodesFile
 from ruvera.admin.csv_output import unescape_cell
-from ruvera.cli.checkpoint_file import detect_rollback
 from ruvera.cli.client_support import get_election_directory, print_line
 from ruvera.cli.election_format import (
     select_format,
 )
 from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.election.manifest import Manifest
-from ruvera.errors import InputError, RuveraError
+from ruvera.errors import InputError
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 
@@ -60,12 +59,6 @@ officer_key_option = click.option(
 def open_history(manifest: Manifest) -> AmendmentHistory:
     """Return the officer's copy of the amendments, which is beside the election directory."""
     return AmendmentHistory(get_election_directory().resolve().parent, manifest)
-
-
-def require_no_rollback(manifest: Manifest, action: str) -> None:
-    """Raise RuveraError with `action` if the stored checkpoint proves a rollback."""
-    if detect_rollback(manifest):
-        raise RuveraError(f"{action} only after the operators' recovery")
 
 
 def parse_assignments(assignments: Iterable[str], names: Sequence[str]) -> dict[str, str]:

@@ -28,9 +28,10 @@ from ruvera.api.officer_responses import VotedFlag
 from ruvera.cli import approvals
 from ruvera.cli.amend import create_session
 from ruvera.cli.api_query import query_api
+from ruvera.cli.checkpoint_file import require_no_rollback
 from ruvera.cli.client_support import get_election_directory, manifest_option, print_line
 from ruvera.cli.ledger_source import open_ledger_source
-from ruvera.cli.officer_support import FILE, codes_option, officer_key_option, require_no_rollback
+from ruvera.cli.officer_support import FILE, codes_option, officer_key_option
 from ruvera.cli.path_types import EXISTING_FILE
 from ruvera.cli.roll import add_member_list_parameters, print_reading_report
 from ruvera.client.api import ApiClient

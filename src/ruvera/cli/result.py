@@ -1,15 +1,13 @@
 """`ruvera result`: the final counts and the decision."""
 
 import asyncio
-from contextlib import suppress
 from http import HTTPStatus
 
 import click
 
 from ruvera.api.responses import CANCELLED_CODE, ResultResponse
-from ruvera.audit.saved_checkpoint import compare_with_servers
 from ruvera.cli.api_query import server_option
-from ruvera.cli.checkpoint_file import SavedCheckpoint, report_saved_checkpoint
+from ruvera.cli.checkpoint_file import check_saved_checkpoint
 from ruvera.cli.client_support import (
     DEFECT_EXIT_CODE,
     json_option,
@@ -38,7 +36,7 @@ def show_result(
     """
     if all_servers and server_index is not None:
         raise click.UsageError("--all-servers and --server are mutually exclusive")
-    saved = _check_saved_checkpoint(manifest) if server_index is None else None
+    saved = check_saved_checkpoint(manifest) if server_index is None else None
     result = asyncio.run(
         _compare_results(manifest) if all_servers else _fetch_result(manifest, server_index)
     )
@@ -54,18 +52,6 @@ def show_result(
         _print_result(manifest, result)
     if saved is not None and saved.is_defect:
         click.get_current_context().exit(DEFECT_EXIT_CODE)
-
-
-def _check_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
-    """A result needs only f + 1 servers, so without a quorum this reads the ledger itself."""
-    saved = report_saved_checkpoint(manifest)
-    if saved.checkpoint is not None and saved.status is None:
-        with suppress(RuveraError, OSError):
-            saved = saved._replace(
-                status=asyncio.run(compare_with_servers(manifest, saved.checkpoint))
-            )
-    saved.print_warning()
-    return saved
 
 
 def _print_result(manifest: Manifest, result: ResultResponse) -> None:
