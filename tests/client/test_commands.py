@@ -24,6 +24,7 @@ from ruvera.client.api import ApiClient
 from ruvera.client.state_store import FileStateStore, MemoryStateStore, open_file_store
 from ruvera.client.voter import VoterClient
 from ruvera.election.credentials import Credential, format_code
+from ruvera.election.question import Question
 from ruvera.election.receipt import encode_receipt
 from ruvera.election.roll import Roll
 from ruvera.protocol.device import Device
@@ -197,6 +198,24 @@ def test_vote_connects_while_it_prompts(ledger, tmp_path, monkeypatch):
     monkeypatch.setattr(click, "prompt", abort_prompt)
     result = run_command(tmp_path, "vote", "--code", UNKNOWN_CODE)
     assert result.exit_code == 1 and "Aborted" in result.stderr
+
+
+def test_vote_begins_before_the_review_of_given_answers(tmp_path, monkeypatch):
+    async def record_open(_client):
+        has_opened.set()
+
+    def abort_review(*_arguments, **_options):
+        assert has_opened.wait(10)
+        raise click.Abort
+
+    questions = [Question(text=text, options=("Yes", "No")) for text in ("First?", "Second?")]
+    has_opened = threading.Event()
+    create_open_ledger(questions=questions).election.write(tmp_path)
+    monkeypatch.setattr(VoterClient, "open", record_open)
+    monkeypatch.setattr("ruvera.cli.answers.sys", Mock(stdin=Mock(isatty=lambda: True)))
+    monkeypatch.setattr(click, "prompt", abort_review)
+    answers = ("--answer", "1=Yes", "--answer", "2=No")
+    assert "Aborted" in run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, *answers).stderr
 
 
 def test_receipt_file_is_checked_offline(ledger, tmp_path):

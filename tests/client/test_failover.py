@@ -373,8 +373,7 @@ def test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gatewa
 
     store = MemoryStateStore()
     assert network.run_coroutine(cast_with_restart()).reason == "no_receipt"
-    # The limit K211: only the exit of cast() stores the step, so a killed cast loses its 200 s.
-    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S + 200 * is_killed)
+    assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
 
 
 def test_slow_frames_get_a_growing_slack(network):

@@ -1,17 +1,23 @@
 """A slow or stalled store delays frames, and never loses the order of its writes."""
 
 import asyncio
+import errno
 import os
 import threading
 import time
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from ruvera.client.state_store import MemoryStateStore, open_file_store
 from ruvera.client.state_writer import StateWriter
+from ruvera.client.voter import VoterClient
+from ruvera.election.files import create_file
 from ruvera.errors import InputError, RuveraError
 from ruvera.protocol import frames
 from ruvera.protocol.device_state import decode_device_state
+from ruvera.serialization import encode
 from tests.client.mock_network import MockConnection, MockNetwork
 from tests.support.clusters import ScriptedCluster, create_open_ledger, create_welcome, start_voters
 
@@ -64,6 +70,70 @@ def test_failed_last_write_does_not_hide_the_receipt(network, caplog):
 
     assert network.cast_ballot(lambda _: MockConnection([network.counted]), FullDiskStore()).receipt
     assert "cannot save the device state: No space" in caplog.text
+
+
+@pytest.mark.parametrize("is_space_freed", [False, True])
+def test_failed_writes_leave_no_choice_after_the_receipt(
+    network, tmp_path, monkeypatch, is_space_freed
+):
+    def create_file_on_full_disk(*arguments, **options):
+        if is_space_freed and not store.path.stat().st_size:
+            return create_file(*arguments, **options)
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    def fill_disk_and_connect(_server):
+        assert decode_device_state(store.load()).encrypted_choice
+        monkeypatch.setattr("ruvera.client.state_store.create_file", create_file_on_full_disk)
+        return MockConnection([network.counted])
+
+    with open_file_store(tmp_path, network.ledger.manifest, 0) as store:
+        assert network.cast_ballot(fill_disk_and_connect, store).receipt
+        if is_space_freed:
+            assert decode_device_state(store.load()).receipt
+        else:
+            assert [path.read_bytes() for path in store.path.parent.iterdir()] == [b""]
+
+
+class DepositConnection(MockConnection):
+    """Requests a deposit, and answers only that with the frames of `script`."""
+
+    has_requested = False
+
+    async def receive(self):
+        if not self.has_requested:
+            self.has_requested = True
+            return encode(frames.DepositRequest(True))
+        assert self.sent[0].deposit_kind is frames.DepositKind.EXCLUSIVE
+        assert self.sent[-1].public.is_exclusive
+        return await super().receive()
+
+
+def test_full_disk_without_a_state_directory_ends_in_a_deposit(network, tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "mkdir", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+    with open_file_store(tmp_path, network.ledger.manifest, 0) as store:
+        assert network.cast_ballot(lambda _: DepositConnection([network.counted]), store).receipt
+
+
+async def test_stalled_write_ends_in_a_deposit_and_stores_no_choice(network, monkeypatch, caplog):
+    class StalledStore(MemoryStateStore):
+        def save(self, state):
+            has_deposited.wait(60)
+            states.append(decode_device_state(state))
+
+    def record_close(client):
+        has_deposited.set()
+        return close_client(client)
+
+    has_deposited, states, close_client = threading.Event(), [], VoterClient.close
+    monkeypatch.setattr("ruvera.client.voter.WRITE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(VoterClient, "close", record_close)
+    client = network.create_client(
+        lambda _: DepositConnection([network.counted], 0), StalledStore()
+    )
+    await client.open()
+    assert (await client.cast(0)).receipt
+    assert "does not finish in 0.05 s; this ballot is deposited" in caplog.text
+    assert states[-1].receipt and not any(state.encrypted_choice for state in states)
 
 
 async def test_write_that_failed_before_the_cast_does_not_end_it(network):

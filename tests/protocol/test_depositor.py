@@ -266,6 +266,25 @@ def test_exclusive_proof_erases_the_choice_and_the_deposit_stays_repeatable(vote
     assert voter.deliver_frame(create_fallback_request(voter)) == state.deposit
 
 
+@pytest.mark.parametrize("frame_name", ["deposited", "welcome"])
+def test_proof_of_an_earlier_deposit_erases_the_new_choice(ledger, voter, frame_name):
+    entry = record_test_deposits(ledger, voter.deliver_frame(EXCLUSIVE))
+    voter.cast_ballot(1)
+    is_welcome = frame_name == "welcome"
+    frame = create_welcome(ledger, deposit_entry=entry) if is_welcome else frames.Deposited(entry)
+    device = voter.load_device()
+    for name in ("first", "second"):
+        assert decode_device_state(voter.state).encrypted_choice
+        voter.apply_step(deliver_from(device, name, frame))
+    state = decode_device_state(voter.state)
+    assert device.deposit_proof and state.encrypted_choice == state.attempt.encrypted_secrets == b""
+    # A recovery drops the earlier deposit, and the new choice can still be counted.
+    deposit = voter.deliver_frame(EXCLUSIVE)
+    voter_key = ledger.election.roll.get_public_key(0)
+    verify_deposit(ledger.manifest, ledger.state.election_key, deposit, voter_key)
+    assert deposit.public.join == state.attempt.join and deposit.public.is_exclusive
+
+
 def test_fallback_proof_keeps_what_a_seat_needs(cluster, voter):
     deposit_and_prove(voter, create_fallback_request(voter))
     assert isinstance(voter.deliver_frame(cluster.roster), frames.Deal)

@@ -51,6 +51,16 @@ def parse_answers(
     return results
 
 
+def needs_prompt(questions: Sequence[Question], given_answers: PartialAnswers) -> bool:
+    """Return whether `complete_answers` shows the ballot, for a missing answer or for a review."""
+    is_terminal = sys.stdin is not None and sys.stdin.isatty()
+    return len(given_answers) < len(questions) or (is_terminal and _has_review(questions))
+
+
+def _has_review(questions: Sequence[Question]) -> bool:
+    return [question.is_single_choice for question in questions] != [True]
+
+
 def complete_answers(
     questions: Sequence[Question], language: str, given_answers: PartialAnswers
 ) -> Answers:
@@ -61,9 +71,7 @@ def complete_answers(
         else _prompt_answer(questions, index, language)
         for index in range(len(questions))
     }
-    is_interactive = len(given_answers) < len(questions) or (sys.stdin and sys.stdin.isatty())
-    is_one_choice = [question.is_single_choice for question in questions] == [True]
-    if is_interactive and not is_one_choice:
+    if needs_prompt(questions, given_answers) and _has_review(questions):
         while (index := _review_answers(questions, language, answers)) is not None:
             answers[index] = _prompt_answer(questions, index, language)
     return tuple(answers.values())

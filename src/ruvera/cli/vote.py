@@ -10,7 +10,7 @@ from threading import Thread
 
 import click
 
-from ruvera.cli.answers import complete_answers, find_label, parse_answers
+from ruvera.cli.answers import complete_answers, find_label, needs_prompt, parse_answers
 from ruvera.cli.client_support import (
     code_option,
     json_option,
@@ -133,7 +133,7 @@ def cast_vote(
             answers = None
             # A stored choice may be one that a failed write did not replace, so none is cast as is.
             if given_answers or not resume or client.device.has_stored_choice:
-                if len(given_answers) < len(manifest.questions):
+                if needs_prompt(manifest.questions, given_answers):
                     _announce_earlier_ballot(client)
                     asyncio.run_coroutine_threadsafe(client.open(), loop)
                 with redirect_stderr(prompt_stream):

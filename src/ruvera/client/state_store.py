@@ -39,7 +39,8 @@ class StateStore(Protocol):
     def save(self, state: bytes) -> None:
         """Replace the state atomically, and return only once it is durable.
 
-        A client makes one call at a time.
+        A client makes one call at a time. If the write that erases the choice fails, it saves an
+        empty `state`, which should need no free space.
         """
 
 
@@ -68,12 +69,22 @@ class FileStateStore:
         self.path = directory / _STATE_FILE
         # The first `save` makes these durable, so that only `save` waits for the disk.
         self._new_directories = [path for path in self.path.parents if not path.exists()]
-        directory.mkdir(0o700, parents=True, exist_ok=True)
-        self._directory_descriptor = os.open(directory, os.O_RDONLY)
-        self._descriptor_lock, self._is_closed = Lock(), False
+        self._descriptor_lock = Lock()
+        # The error of every write, once the store is closed or if it has no directory to lock.
+        self._write_error: OSError | None = None
+        try:
+            directory.mkdir(0o700, parents=True, exist_ok=True)
+        except (FileExistsError, NotADirectoryError):
+            raise
+        except OSError as error:
+            self._write_error = error
+        else:
+            self._directory_descriptor = os.open(directory, os.O_RDONLY)
 
     def lock_directory(self) -> None:
         """Exclude every other store of this directory, or raise InputError."""
+        if self._write_error is not None:
+            return
         try:
             fcntl.flock(self._directory_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -84,8 +95,9 @@ class FileStateStore:
     def close(self) -> None:
         """Refuse further writes, and release the lock once a running write has ended."""
         with self._descriptor_lock:
-            self._is_closed = True
-            os.close(self._directory_descriptor)
+            if self._write_error is None:
+                self._write_error = OSError(f"the store of {self.path} is closed")
+                os.close(self._directory_descriptor)
 
     def load(self) -> bytes | None:
         """Return the last saved state, or None. It is empty if both copies are damaged."""
@@ -97,17 +109,22 @@ class FileStateStore:
         return b""
 
     def save(self, state: bytes) -> None:
-        """Replace the state atomically, and return after fsync."""
+        """Replace the state atomically, and return after fsync. An empty `state` truncates."""
         with self._descriptor_lock:
-            if self._is_closed:
-                raise OSError(f"the store of {self.path} is closed")
+            if self._write_error is not None:
+                raise self._write_error
             descriptor = os.dup(self._directory_descriptor)  # The duplicate also holds the lock.
         try:
+            temporary_path = self.path.with_name(_TEMPORARY_FILE)
+            temporary_path.unlink(missing_ok=True)
+            if not state:
+                with self.path.open("r+b") as stream:
+                    stream.truncate()
+                    os.fsync(stream.fileno())
+                return
             while self._new_directories:
                 sync_directory(self._new_directories[-1].parent)
                 self._new_directories.pop()
-            temporary_path = self.path.with_name(_TEMPORARY_FILE)
-            temporary_path.unlink(missing_ok=True)
             with create_file(temporary_path, is_private=True, is_temporary=True) as stream:
                 stream.write(2 * (sha256(state).digest() + state))
             temporary_path.replace(self.path)

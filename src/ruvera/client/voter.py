@@ -30,7 +30,7 @@ from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest, ServerInfo, validate_manifest_version
 from ruvera.election.receipt import Receipt
 from ruvera.errors import RuveraError, VerificationError
-from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S, MIN_CLOCK_STEP_S
 from ruvera.protocol.depositor import DepositProof
 from ruvera.protocol.device import Device
 from ruvera.protocol.device_step import Stage, Step
@@ -50,6 +50,8 @@ IDLE_TIMEOUT_S = 1800.0
 LOOK_UP_FACTOR = 1.5
 # For the servers' confirmation of a stored receipt.
 RECEIPT_CHECK_TIMEOUT_S = 30.0
+# No cluster waits longer for a device, so a slower write counts as failed.
+WRITE_TIMEOUT_S = 10.0
 # With CAST_TIMEOUT_S, this stays under 5 minutes.
 LAST_WRITE_TIMEOUT_S = 10.0
 
@@ -106,6 +108,7 @@ class VoterClient:
         self._result: CastResult | None = None
         self._link: GatewayLink | None = None
         self._task: asyncio.Task[None] | None = None
+        self._clock_timer: asyncio.TimerHandle | None = None
         self._status_event = asyncio.Event()
         self._invalid_frame_servers: set[str] = set()
         self._cast_lock = asyncio.Lock()
@@ -155,6 +158,7 @@ class VoterClient:
             if self._task is None:
                 self.device.open()
             self.device.timer_clock = asyncio.get_running_loop().time
+            self._schedule_clock_check()
             try:
                 step = self._apply_step(self.device.cast(choice))
                 self._result = step.result
@@ -172,9 +176,19 @@ class VoterClient:
                 # The deadline may pass while the connection closes, after the result.
                 return self._result or self._finish_cast()
             finally:
-                # Without a gateway, no heartbeat has recorded a step of the wall clock.
+                if self._clock_timer is not None:
+                    self._clock_timer.cancel()
                 self._apply_step(Step(self.device.update_cast_time()))
                 await self.close()
+
+    def _schedule_clock_check(self) -> None:
+        """Store each step of the wall clock, since the process may be killed without a gateway."""
+
+        def check_clock() -> None:
+            self._apply_step(Step(self.device.update_cast_time()))
+            self._schedule_clock_check()
+
+        self._clock_timer = asyncio.get_running_loop().call_later(MIN_CLOCK_STEP_S, check_clock)
 
     async def close(self) -> None:
         """Release the connection. This cancels a running cast, which can be resumed."""
@@ -249,16 +263,17 @@ class VoterClient:
     async def _wait_until_durable(self) -> bool:
         """Return whether the frames of the latest step may be sent.
 
-        A failed write limits the device to a deposit, which needs no stored state.
+        A failed or stalled write limits the device to a deposit, which needs no stored state.
         """
+        if self._has_failed_write:
+            return True
         try:
-            await self._writer.wait_until_durable()
+            await self._writer.wait_until_durable(WRITE_TIMEOUT_S)
         except RuveraError as error:
-            if not self._has_failed_write:
-                logger.warning("%s; this ballot is deposited without a stored state", error)
-                self._has_failed_write = True
-                self.device.stop_dealing()
-                return False
+            logger.warning("%s; this ballot is deposited without a stored state", error)
+            self._has_failed_write = True
+            self.device.stop_dealing()
+            return False
         return True
 
     def _build_hello(self, gateway: Gateway) -> bytes:

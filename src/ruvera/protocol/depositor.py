@@ -176,7 +176,6 @@ class Depositor:
             return Step(retry_after_s=0.0, needs_agreement=True)
         if self._is_own_deposit(proven.digest):
             self._state.earlier_deposit = None  # The ledger has one deposit of a voter.
-        self._erase_unneeded_secrets()
         return Step(encode(self._state))
 
     def confirm_entry(self, entry: ProvenEntry, server_name: str) -> bool:
@@ -227,14 +226,6 @@ class Depositor:
             case frames.Waiting():
                 return self.is_proof_due and frame.reason in (WaitReason.LOBBY, WaitReason.CLUSTER)
         return isinstance(frame, frames.DepositRequest | frames.Refused)
-
-    def _erase_unneeded_secrets(self) -> None:
-        """Erase the choice if only the proven deposit can count it, since the member may leave."""
-        state = self._state
-        if self.proof and self._is_own_deposit(self.proof.digest) and not self.may_deal:
-            state.encrypted_choice = b""
-            if state.attempt is not None:
-                state.attempt.encrypted_secrets = b""
 
     def _has_other_ballot(self, proven: ProvenDeposit) -> bool:
         """Return whether an earlier deposit, or a seat that is not this cast's, may be counted."""

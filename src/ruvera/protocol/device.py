@@ -267,7 +267,12 @@ class Device:
 
     def handle_frame(self, data: bytes) -> Step:
         """Process one frame from the gateway."""
-        frame = frames.decode_server_frame(data)
+        step = self._dispatch_frame(frames.decode_server_frame(data))
+        if self._erase_unneeded_choice():
+            return structs.replace(step, state=encode(self._state))
+        return step
+
+    def _dispatch_frame(self, frame: frames.ServerFrame) -> Step:
         self._depositor.withdraw_denied_proof(frame)
         match frame:
             case frames.Welcome():
@@ -405,23 +410,42 @@ class Device:
         )
 
     def _send_deposit(self, request: frames.DepositRequest) -> Step:
-        state, attempt, election_key = self._state, self._get_attempt(), self._get_election_key()
+        state = self._state
         if (listed := request.listed_deposit) is not None:
             if self._depositor.record_preceding_deposit(listed):
                 return Step(encode(state), retry_after_s=0.0)
             if (deposit := self._depositor.find_deposit(listed.digest)) is not None:
                 return Step(frames=(encode(deposit),))
         if state.deposit is None:
-            is_exclusive = self._depositor.is_exclusive_due(attempt, request)
-            # The deal has erased the remainder of its join, which may also have an earlier choice.
-            if attempt.seat is not None:
-                if (slots := self._decrypt_choice()) is None:
-                    return Step()
-                attempt = self._create_attempt(election_key, slots)
-            self._depositor.store_deposit(election_key, attempt, is_exclusive)
+            self._create_deposit(request)
         elif request.is_exclusive:
-            self._depositor.upgrade_fallback(attempt)
-        return Step(encode(state), (encode(state.deposit),))
+            self._depositor.upgrade_fallback(self._get_attempt())
+        return Step() if state.deposit is None else Step(encode(state), (encode(state.deposit),))
+
+    def _create_deposit(self, request: frames.DepositRequest) -> None:
+        """Store the cast's deposit, unless the device has dealt and has no choice."""
+        attempt, election_key = self._get_attempt(), self._get_election_key()
+        is_exclusive = self._depositor.is_exclusive_due(attempt, request)
+        # The deal has erased the remainder of its join, which may also have an earlier choice.
+        if attempt.seat is not None:
+            if (slots := self._decrypt_choice()) is None:
+                return
+            attempt = self._create_attempt(election_key, slots)
+        self._depositor.store_deposit(election_key, attempt, is_exclusive)
+
+    def _erase_unneeded_choice(self) -> bool:
+        """Erase the choice if the member may leave and no cluster can take it. Return if it did.
+
+        The proof may be of another deposit, which the ledger can still drop, so the cast keeps a
+        deposit of its own.
+        """
+        is_unneeded = self.deposit_proof is not None and not self._depositor.may_deal
+        if not (is_unneeded and self.has_stored_choice and self.can_build_hello):
+            return False
+        if self._state.deposit is None:
+            self._create_deposit(frames.DepositRequest(is_exclusive=True))
+        self._state.encrypted_choice = self._get_attempt().encrypted_secrets = b""
+        return True
 
     def _handle_roster(self, roster: frames.Roster) -> Step:
         attempt = self._get_attempt()

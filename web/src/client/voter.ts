@@ -146,6 +146,9 @@ export class VoterClient {
         return { ...step, frame: null, retryAfterMs: 0 };
       }
       this.#writeTimeMs = performance.now() - startMs;
+    } else if (step.state && (step.result || this.device.depositProof)) {
+      // This state has no secret, unlike the last one that was stored. No frame depends on it.
+      this.#store?.save(step.state).catch(console.warn);
     }
     return step;
   }

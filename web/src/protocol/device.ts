@@ -48,6 +48,7 @@ import {
   type Excluded,
   PROTOCOL_VERSION,
   type Roster,
+  type ServerFrame,
   type Welcome,
 } from "./frames.ts";
 import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
@@ -60,6 +61,13 @@ import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
+const EXCLUSIVE_REQUEST: DepositRequest = {
+  tag: "deposit_request",
+  isExclusive: true,
+  reserveProof: EMPTY_BYTES,
+  joinKeys: EMPTY_BYTES,
+  listedDeposit: null,
+};
 
 /** The click that confirmed a choice. `timeMs` is on the clock of `performance.now`. */
 export interface Confirmation {
@@ -327,7 +335,12 @@ export class Device {
 
   /** Processes one frame from the gateway. */
   async handleFrame(data: Uint8Array): Promise<Step> {
-    const frame = decodeServerFrame(data);
+    const step = await this.#dispatchFrame(decodeServerFrame(data));
+    const isErased = await this.#eraseUnneededChoice();
+    return isErased ? { ...step, state: encodeDeviceState(this.#state) } : step;
+  }
+
+  async #dispatchFrame(frame: ServerFrame): Promise<Step> {
     this.#depositor.withdrawDeniedProof(frame);
     switch (frame.tag) {
       case "welcome":
@@ -359,7 +372,7 @@ export class Device {
     if (frame.tag === "deposit_request") {
       step = await this.#sendDeposit(this.#election, attempt, frame);
     } else if (frame.tag === "deposited") {
-      step = await this.#handleDepositProof(attempt, frame);
+      step = await this.#handleDepositProof(frame);
     } else if (!canDeal(this.#state)) {
       step = {}; // An honest lobby may have seated the join before its deposit.
     } else if (frame.tag === "roster") {
@@ -478,18 +491,43 @@ export class Device {
     const deposit = listed && findDeposit(state, listed.digest);
     if (deposit) return { frame: deposit };
     if (!state.deposit) {
-      const isExclusive = await this.#depositor.isExclusiveDue(state, attempt, request);
-      // The deal has erased the remainder of its join, which may also have an earlier choice.
-      const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
-      if (!undealt) return {};
-      await this.#depositor.storeDeposit(election, state, undealt, isExclusive);
+      await this.#createDeposit(election, attempt, request);
     } else if (request.isExclusive) {
       await this.#depositor.upgradeFallback(state, attempt, state.deposit);
     }
-    return { state: encodeDeviceState(state), frame: state.deposit };
+    return state.deposit ? { state: encodeDeviceState(state), frame: state.deposit } : {};
   }
 
-  async #handleDepositProof(attempt: Attempt, { entry, ageMs }: Deposited): Promise<Step> {
+  /** Stores the cast's deposit, unless the device has dealt and has no choice. */
+  async #createDeposit(
+    election: ElectionContext,
+    attempt: Attempt,
+    request: DepositRequest,
+  ): Promise<void> {
+    const isExclusive = await this.#depositor.isExclusiveDue(this.#state, attempt, request);
+    // The deal has erased the remainder of its join, which may also have an earlier choice.
+    const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
+    if (undealt) await this.#depositor.storeDeposit(election, this.#state, undealt, isExclusive);
+  }
+
+  /**
+   * Erases the choice if the member may leave and no cluster can take it. Returns whether it did.
+   *
+   * The proof may be of another deposit, which the ledger can still drop, so the cast keeps a
+   * deposit of its own.
+   */
+  async #eraseUnneededChoice(): Promise<boolean> {
+    const { attempt, deposit } = this.#state;
+    const isUnneeded = this.depositProof && !canDeal(this.#state);
+    if (!isUnneeded || !this.isActive || !attempt || !this.#election) return false;
+    if (!this.#tracker.slotValues && attempt.encryptedSecrets.length === 0) return false;
+    if (!deposit) await this.#createDeposit(this.#election, attempt, EXCLUSIVE_REQUEST);
+    this.#tracker.slotValues = null;
+    attempt.encryptedSecrets = EMPTY_BYTES;
+    return true;
+  }
+
+  async #handleDepositProof({ entry, ageMs }: Deposited): Promise<Step> {
     const state = this.#state;
     this.#depositor.isProofDue = false;
     const proven = await verifyDepositProof(this.manifest, entry, this.credential.voterIndex);
@@ -499,13 +537,8 @@ export class Device {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
     }
     if (!proof) return { retryAfterMs: 0, needsAgreement: true };
-    const isOwn = isOwnDeposit(state, proof.digest);
-    if (isOwn) state.earlier_deposit = null; // The ledger has one deposit of a voter.
-    if (isOwn && !canDeal(state)) {
-      // Only the proven deposit can count the choice, and the member may leave.
-      this.#tracker.slotValues = null;
-      attempt.encryptedSecrets = EMPTY_BYTES;
-    }
+    // The ledger has one deposit of a voter.
+    if (isOwnDeposit(state, proof.digest)) state.earlier_deposit = null;
     return { state: encodeDeviceState(this.#state) };
   }
 

@@ -39,6 +39,7 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
       {turnout && (
         <TurnoutCard
           turnout={turnout}
+          count={result?.ballot_count ?? turnout.ballot_count}
           memberCount={result?.member_count ?? live?.status.electorate_size ?? manifest.rollSize}
           endS={
             conduct.grace_ended_at_s ??

@@ -5,11 +5,17 @@ import type { Turnout } from "../client/api-types.ts";
 
 interface ChartProps {
   turnout: Turnout;
+  /** All counted ballots. Unlike `turnout`, a result also has the paper ones. */
+  count: number;
   endS: number;
 }
 
-export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { memberCount: number }) {
-  const count = turnout.ballot_count;
+export function TurnoutCard({
+  turnout,
+  count,
+  endS,
+  memberCount,
+}: ChartProps & { memberCount: number }) {
   const quorums = manifest.questions.map(({ rules }) => computeQuorum(rules, memberCount));
   const distinctQuorums = [...new Set(quorums)].sort((left, right) => left - right);
   return (
@@ -32,7 +38,13 @@ export function TurnoutCard({ turnout, endS, memberCount }: ChartProps & { membe
           </p>
         ))}
       </div>
-      {count > 0 && <TurnoutChart turnout={turnout} endS={Math.max(endS, manifest.opensAtS + 1)} />}
+      {count > 0 && (
+        <TurnoutChart
+          turnout={turnout}
+          count={count}
+          endS={Math.max(endS, manifest.opensAtS + 1)}
+        />
+      )}
     </section>
   );
 }
@@ -43,13 +55,13 @@ function computeAxisMaximum(count: number): number {
   return Math.ceil(count / step) * step;
 }
 
-function TurnoutChart({ turnout, endS }: ChartProps) {
-  const count = turnout.ballot_count;
+function TurnoutChart({ turnout, count, endS }: ChartProps) {
   const startS = manifest.opensAtS;
   const maximum = computeAxisMaximum(count);
   // The last sample carries the end of its time bucket, which may be in the future.
   const samples = [
     ...turnout.samples.filter((sample) => sample.time_s < endS),
+    { time_s: endS, ballot_count: turnout.ballot_count },
     { time_s: endS, ballot_count: count },
   ];
   const points = samples

@@ -50,12 +50,17 @@ function createDecidedQuestion(
   };
 }
 
-async function openResults(page: Page, items: { question: object; result: object }[]) {
+async function openResults(
+  page: Page,
+  items: { question: object; result: object }[],
+  changes: object = {},
+) {
   await overrideSiteData(page, { questions: items.map(({ question }) => question) });
   const json = {
     manifest_digest: liveStatus.manifest_digest,
     member_count: 400,
     questions: items.map(({ result }) => result),
+    ...changes,
   };
   await page.route("**/v1/result", async (route) =>
     route.fulfill({ response: await route.fetch(), status: 200, json }),
@@ -87,6 +92,15 @@ test("says that the count waits for the paper ballots", async () => {
   await openStatus(page, { period: "closed", paper });
   await page.getByText("once the election officer has entered the paper ballots").waitFor();
   await page.getByText("Members who vote by post: 7.").waitFor();
+});
+
+test("the turnout and the quorum of a result include the paper ballots", async () => {
+  const page = await openDevice(browser);
+  const paper = { status: "public", voter_count: 30, ballot_count: 30 };
+  const changes = { ballot_count: 30, paper };
+  await openResults(page, [createDecidedQuestion("passed", [10, 20, 0])], changes);
+  await page.getByText("30 of 400 members have voted.").waitFor();
+  await page.getByText("The quorum of 20 ballots is reached.").waitFor();
 });
 
 test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {

@@ -165,6 +165,19 @@ test("a proof is withdrawn if the gateway of a later Hello keeps the cast in its
   expect(device.endCast().result.reason).toBe("no_receipt");
 });
 
+test("the proof of an earlier deposit erases a new choice, and keeps its deposit", async () => {
+  const { state, frame } = getDeviceVector("two proofs after a restart");
+  const device = await startCast(state);
+  await device.handleFrame(frame);
+  device.gatewayName = "second";
+  const { attempt } = decodeDeviceState((await device.handleFrame(frame)).state ?? state);
+  expect(device.depositProof?.isSoleBallot).toBe(false);
+  expect(attempt?.encryptedSecrets).toHaveLength(0);
+  const { deposit } = await requestDeposit(device);
+  await verifyDeposit(deposit);
+  expect(deposit.public.join).toEqual(attempt?.join);
+});
+
 test("a seated page makes a valid fallback from a new join", async () => {
   const device = await startCast(getDeviceVector("seated request").state);
   const { state, deposit } = await requestDeposit(device);

@@ -11,7 +11,7 @@ import { StorageError } from "../../src/client/row-log.ts";
 import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
-import { minimizeDeviceState } from "../../src/protocol/device-state.ts";
+import { decodeDeviceState, minimizeDeviceState } from "../../src/protocol/device-state.ts";
 import { CAST_TIMEOUT_MS, RECENT_RECEIPT_MS } from "../../src/protocol/cast-clock.ts";
 import { Device } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
@@ -301,6 +301,15 @@ test("sends no deal that it could not persist, and requests a deposit instead", 
   expect(await waitForResult(client.resume(options), 10)).toHaveProperty("receipt");
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
   expect(sockets[1]?.sent[0]?.at(-2)).toBe("exclusive");
+});
+
+test("still tries to erase the stored attempt after a failed write", async () => {
+  const { frame, state } = getDeviceVector("roster");
+  const replies = [WELCOME, frame];
+  getReply = () => replies.shift() ?? COUNTED;
+  (await loadClient(state)).mockRejectedValueOnce(new StorageError("disk full"));
+  await waitForResult(client.resume(options), 10);
+  expect(decodeDeviceState(savedState)).toMatchObject({ attempt: null, is_exclusive: true });
 });
 
 test("keeps trying without the election key, at bounded intervals", async () => {
