@@ -60,7 +60,9 @@ async def test_three_trustees_count_all_deposits_after_the_close(tmp_path, monke
     run_ruvera(tmp_path, "keys prove-result --record record --output proof.json")
     run_ruvera(tmp_path, "trustee erase-keys --keys prepared/trustee-keys/0 --proof proof.json")
     remaining_names = {path.name for path in tmp_path.glob("prepared/trustee-keys/0/*")}
-    assert remaining_names == {"public-keys.json", "roll-digest"}
+    [marker_path] = tmp_path.glob("prepared/trustee-keys/0/initialized-*")
+    assert marker_path.read_bytes() == b""
+    assert remaining_names == {"public-keys.json", "roll-digest", marker_path.name}
 
 
 def test_simulation_counts_members_who_leave_while_trustees_fail(tmp_path):

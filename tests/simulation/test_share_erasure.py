@@ -14,3 +14,19 @@ def test_server_that_cannot_rejoin_erases_its_deposits(election):
     election.world.run_for(30)
     assert host.program.context.state.counts and not host.program.context.replica.is_ready
     assert not election.deposits.has_stored_shares()
+
+
+def test_erasure_starts_at_the_commit_of_the_result(election):
+    node, is_erased_at_commit = election.world.hosts[0].program, []
+    erasures = []
+    erase_all = node.deposits.table.erase_all
+    node.deposits.table.erase_all = lambda: erasures.append(erase_all())
+
+    def record_commit():
+        if node.context.state.is_finished:
+            is_erased_at_commit.append(bool(erasures))
+
+    node.context.machine.subscribe_commits(record_commit)
+    election.schedule_close()
+    election.wait_until(lambda: is_erased_at_commit, 700, "result")
+    assert is_erased_at_commit[0]
