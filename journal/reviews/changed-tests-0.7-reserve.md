@@ -18,8 +18,10 @@ No set [takes the reserve](../decisions/constant-reserve.md) during voting any m
 | `audit/test_sets.py` | The set opens after the grace. The tests that need uncounted deposits beside it use a restored set. |
 | `trustee/test_lying_servers.py` | The scripted servers record twelve more deposits for each set, and void them afterwards. |
 | `end_to_end/test_mirror.py`, `test_rollback.py`, `test_ledger_faults.py` | `cast_until_counted` adds 21 members, who are in the expected results. The mirror must hold at least the test's own ballots before the fault, since some of the 21 are counted too. |
+| `end_to_end/test_rollback.py` | The recovered ledger now has a reserve, so the trustees return without their disks before the close. |
 | `client/test_commands.py` | Twelve more members deposit after the ten. |
 | `independent/selection_checks.py` | It has the new rule, and reports any statement. |
+| `independent/test_independent_check.py` | It reads the logs as bytes: the pattern also matches the binary `tally.log`, which came first on tmpfs. |
 
 ## Replaced or deleted
 

@@ -112,6 +112,9 @@ async def test_each_reporter_exposes_a_rollback_and_the_certificate_lists_it(tmp
         assert "a recovery has dropped" in run_ruvera(
             tmp_path, f"receipt {OPTIONS} receipt.json", 1
         )
+        for trustee in cluster.trustees:  # Without their disks, they count only the kept reserve.
+            shutil.rmtree(trustee.data_directory)
+            await trustee.start()
         set_clock(time.time() + 3 * 3600)
         await wait_for_status(cluster, lambda status: status.phase == "decrypted")
         assert "may be missing" in run_ruvera(tmp_path, f"result {OPTIONS}")

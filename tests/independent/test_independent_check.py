@@ -245,4 +245,4 @@ def test_short_scenario_passes_and_each_check_detects_a_corrupted_history(tmp_pa
 def test_malicious_leader_breaks_no_promise_and_every_voter_gets_a_receipt(tmp_path):
     history = record_scenario("run_leader_with_every_attack", tmp_path, seed=0)
     assert list_violations(history) == []
-    assert any("signature is invalid" in path.read_text() for path in tmp_path.rglob("*.log"))
+    assert any(b"signature is invalid" in path.read_bytes() for path in tmp_path.rglob("*.log"))
