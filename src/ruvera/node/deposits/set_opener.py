@@ -1,4 +1,8 @@
-"""Opens the sets that the ledger allows, a few at a time."""
+"""Opens the sets that the ledger allows, a few at a time.
+
+A set's evidence has up to 4 MiB, and shares its connections with the ledger's messages. Each server
+takes over every set that is late, so dozens of open sets would cost the quorum.
+"""
 
 from math import inf
 
@@ -7,6 +11,7 @@ from ruvera.election.entries import encode_entry
 from ruvera.election.limits import MIN_SET_SIZE, RESERVE_SIZE
 from ruvera.ledger.state import Phase
 from ruvera.node.context import NodeContext
+from ruvera.node.deposits.upload import compute_max_upload_count
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.node.timing import PEER_TIMEOUT_S, TICK_INTERVAL_S
@@ -52,7 +57,13 @@ class SetOpener:
         if state.phase is not Phase.OPEN or state.deposits.pending.exclusive_count < min_count:
             return None
         trustees = state.deposits.choose_trustees()
-        return SetOpened(trustees) if state.count_set_members(trustees) else None
+        # Trustees may refuse a set until it is abandoned. So the limit applies neither to sets from
+        # before a recovery, nor to the last set.
+        open_sets = state.deposits.open_sets.values()
+        open_count = sum(item.recovery_digest == state.recovery_digest for item in open_sets)
+        is_last = state.grace_ended_index is not None and state.can_unlock_reserve(trustees)
+        may_open = is_last or open_count < compute_max_upload_count(state.manifest)
+        return SetOpened(trustees) if may_open and state.count_set_members(trustees) else None
 
     def _submit_if_due(self, entry: SetOpened, now_s: float) -> None:
         context, deposits = self._context, self._context.state.deposits

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from ruvera.election.checkpoint import ServerSignature, verify_server_signature
 from ruvera.election.limits import compute_attester_count, compute_holder_count
+from ruvera.election.manifest import Manifest
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.messages import StoreDeposits, StoreSetEvidence, UploadAttested
 from ruvera.node.lobby.placement import Placement
@@ -14,6 +15,11 @@ from ruvera.node.timing import PEER_TIMEOUT_S
 MAX_RETRY_TIMEOUT_S = 8 * PEER_TIMEOUT_S
 # Bounds the verification work of one upload, as a multiple of the required holders.
 MAX_TARGET_FACTOR = 3
+
+
+def compute_max_upload_count(manifest: Manifest) -> int:
+    """Return how many sets or pages may be uploaded at once, about one for each holder."""
+    return max(2, ceil(manifest.server_count / compute_holder_count(manifest)))
 
 
 class Holders(NamedTuple):
