@@ -23,11 +23,13 @@ class Variant(NamedTuple):
     scenario_name: str
     ballot_name: str | None = None
     has_mirror: bool = False
+    has_low_limits: bool = False
 
     def format_options(self) -> str:
         """Return the command-line options that reproduce a seed of this variant."""
         ballot_option = f" --ballot {self.ballot_name}" if self.ballot_name else ""
-        return f"--scenario {self.scenario_name}{ballot_option}{' --mirror' * self.has_mirror}"
+        flags = " --mirror" * self.has_mirror + " --low-limits" * self.has_low_limits
+        return f"--scenario {self.scenario_name}{ballot_option}{flags}"
 
 
 # The length is prime, so the variant is independent of a scenario's own uses of `seed % n`.
@@ -45,6 +47,10 @@ VARIANTS = (
     Variant("attacks", has_mirror=True),
     Variant("honest", has_mirror=True),
     Variant("standing", has_mirror=True),
+    *[Variant("standing", has_low_limits=True)] * 4,
+    *[Variant("trustees", has_low_limits=True)] * 2,
+    Variant("attacks", has_low_limits=True),
+    Variant("honest", has_low_limits=True),
 )
 
 

@@ -28,6 +28,7 @@ from tests.simulation.harness import (
     sparse_election,
 )
 from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.low_limits import lower_limits
 from tests.simulation.harness.malicious_election import MaliciousElection
 from tests.simulation.harness.mirrors import check_mirror
 from tests.simulation.harness.planted_bugs import PLANTED_BUGS
@@ -68,6 +69,7 @@ def run_seed(
     scenario_name: str | None = None,
     ballot_name: str | None = None,
     has_mirror: bool = False,
+    has_low_limits: bool = False,
 ) -> SeedReport:
     """Run the election of `seed`. Any exception, of the product or of a check, is a failure."""
     failure, start_s = None, time.process_time()
@@ -78,6 +80,7 @@ def run_seed(
         if has_snapshots
         else nullcontext(),
         patch.object(SimulatedElection, "questions", BALLOTS.get(ballot_name, ())),
+        lower_limits(seed) if has_low_limits else nullcontext(),
         ALL_BUGS[planted_bug]() if planted_bug else nullcontext(),
         scenario.create_election(seed) as election,
     ):
@@ -131,6 +134,7 @@ def main() -> int:
     parser.add_argument("--scenario", choices=SCENARIOS, help="run only this kind of election")
     parser.add_argument("--ballot", choices=BALLOTS, help="vote on this ballot in every seed")
     parser.add_argument("--mirror", action="store_true", help="add a mirror that crashes at random")
+    parser.add_argument("--low-limits", action="store_true", help="lower the limits of deposits")
     options = parser.parse_args()
     if min(options.seed_count, options.processes) < 1:
         parser.error("--seed-count and --processes must be at least 1")
@@ -143,6 +147,7 @@ def main() -> int:
         scenario_name=options.scenario,
         ballot_name=options.ballot,
         has_mirror=options.mirror,
+        has_low_limits=options.low_limits,
     )
     totals: Counter[str] = Counter()
     failure_count = checksum = 0

@@ -1,0 +1,32 @@
+"""Lowers the fixed limits of deposits and sets, which the members of one seed would never reach."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from random import Random
+from unittest.mock import patch
+
+# By the name under which the product reads each limit.
+LOW_LIMITS = {
+    "ruvera.election.limits.MAX_SET_SIZE": (20, 24, 40),
+    "ruvera.node.deposits.holder.MAX_DEPOSIT_BATCH_SIZE": (1, 3),
+    "ruvera.node.deposits.recorder.MAX_OPEN_BATCH_COUNT": (2,),
+    "ruvera.node.deposits.recorder.MAX_BATCH_COUNT": (6,),
+    "ruvera.node.deposits.copier.MAX_ROUTINE_SCANNED_COUNT": (8,),
+    "ruvera.node.deposits.trustee_service.MAX_DEPOSIT_BATCH_COUNT": (4,),
+    "ruvera.node.gateway.deposit_backlog.MAX_DEPOSIT_COUNT": (4, 10),
+    "ruvera.node.gateway.reserve_batcher.MAX_BATCH_SIZE": (1, 3),
+    "ruvera.trustee.deposit_copy.MAX_DEPOSIT_BATCH_COUNT": (4,),
+    "ruvera.trustee.submitter.MAX_CHECK_COUNT": (3, 10),
+}
+LOWERING_PROBABILITY = 0.7
+
+
+@contextmanager
+def lower_limits(seed: int) -> Iterator[None]:
+    """Lower a random part of LOW_LIMITS. Create the election inside this context."""
+    rng = Random(f"low-limits/{seed}")
+    with ExitStack() as stack:
+        for name, values in LOW_LIMITS.items():
+            if rng.random() < LOWERING_PROBABILITY:
+                stack.enter_context(patch(name, rng.choice(values)))
+        yield
