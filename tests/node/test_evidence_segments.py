@@ -358,3 +358,16 @@ def test_clusters_and_sets_verify_after_a_recovery_with_fragments_alone():
         delete_full_copies(election)
         assert election.list_set_voters()
         verify_all_evidence(election, 0)
+
+
+def test_server_on_a_copy_of_another_directory_restores_its_own_fragment():
+    """K796."""
+    with open_election(5) as election:
+        commit_subtotals(election)
+        segment, hosts = wait_for_fragments(election)[0], election.world.hosts
+        election.crash_server(1)
+        hosts[1].restore_disk(hosts[0].disk.create_snapshot())
+        hosts[1].start()
+        election.world.run_for(20)
+        indexes = [read_stored_fragment(election, host, segment).index for host in hosts]
+        assert indexes == list(range(5))

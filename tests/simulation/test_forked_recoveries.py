@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from ruvera.api.mirror_messages import MirrorUpload
 from ruvera.consensus.messages import CopySummary
 from ruvera.consensus.startup.branch_choice import BranchChoice
+from ruvera.consensus.startup.recovery import record_recovery_consent
 from ruvera.errors import VerificationError
 from tests.simulation.harness.fork_monitor import Consent
 from tests.simulation.harness.forked_election import BALLOT_COUNT, ForkedElection
@@ -361,3 +362,20 @@ def test_monitor_detects_a_recovery_that_chooses_by_itself():
     ):
         for seed in range(4):
             run_forked_election(seed)
+
+
+def test_server_that_starts_after_the_recovery_joins_it_with_the_named_root(election):
+    fork_ledger(election, election.mirrors)
+    election.empty_directories()
+    root = election.mirrors[0].mirror.ledger.log.checkpoint.root
+    *hosts, late_host = election.world.hosts
+    election.ledger.start_recovery()
+    for host in election.world.hosts:
+        record_recovery_consent(host.disk, election.manifest, True, True, root)
+    for host in hosts:
+        host.start()
+    election.wait_until(lambda: all(r.is_live for r in election.list_replicas()), 40, "recovery")
+    election.world.run_for(5)
+    late_host.start()
+    election.wait_until(lambda: late_host.program.context.replica.is_live, 20, "rejoin")
+    assert late_host.program.context.state.ballot_count == BALLOT_COUNT

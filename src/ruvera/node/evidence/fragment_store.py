@@ -120,11 +120,16 @@ class FragmentStore:
         if (
             context.runtime.server_index in segment.absent_servers
             or segment.root in self._missing
-            or read_fragment(context.storage, self._code, segment.root)
+            or self._has_own_fragment(segment.root)
         ):
             return False
         self._missing[segment.root] = self._schedule.get_arrival_s(segment.first_ordinal)
         return True
+
+    def _has_own_fragment(self, root: bytes) -> bool:
+        """A copy of another server's data directory has that server's fragment."""
+        fragment = read_fragment(self._context.storage, self._code, root)
+        return fragment is not None and fragment.index == self._own_index
 
     def _request_fragment(self, segment: SegmentEncoded) -> None:
         context, own_index = self._context, self._context.runtime.server_index
