@@ -1,6 +1,7 @@
 """A running gateway records every deposit that it has received (K706, K707)."""
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.election.amendments import AmendmentKind
 from ruvera.node.deposits import recorder
@@ -12,9 +13,10 @@ from ruvera.protocol import frames
 from ruvera.runtime import call_periodically
 from tests.simulation.harness.election import RESERVE_SIZE
 from tests.simulation.harness.final_checks import finish_election
-from tests.simulation.harness.gateways import limit_capacity, restrict_gateways
+from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
 from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import record_frames, record_messages
+from tests.simulation.harness.outages import end_outage, start_outage
 from tests.simulation.harness.scenarios import submit_amendment
 
 
@@ -181,3 +183,28 @@ def test_lagging_servers_get_few_deposits_at_once(election, monkeypatch):
     election.world.run_for(25)
     deposits = {deposit for _, _, message in uploads for deposit in message.deposits}
     assert 0 < len(deposits) <= deposit_backlog.MAX_RELEASES_PER_ITERATION
+
+
+@pytest.mark.parametrize("grace_s", [1, 2])
+def test_cast_just_before_the_closing_time_deposits_within_a_short_grace(election):
+    """K760: only a cast in the grace got its request early."""
+    record_messages(election, SubmitTickets, should_drop=lambda _: True)
+    election.schedule_close(delay_s=3.05)
+    devices = election.add_devices(3, rtt_ms=20, reading_s=3)
+    assert_all_counted(election, devices)
+
+
+def test_cast_that_an_outage_has_held_gets_a_request_while_it_stays_queued(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    gateway = election.world.hosts[1].program.gateway
+    monkeypatch.setattr(gateway._scheduler._balancer, "query_peer", lambda: None)
+    start_outage(election, "partition")
+    election.world.run_for(5)
+    hellos = (replace(election.create_hello(x), earlier_wait_ms=60_000) for x in range(25))
+    devices = [RawDevice(election, 1, hello) for hello in hellos]
+    held_devices = [device for device in devices if not device.is_redirected]
+    end_outage(election)
+    election.world.run_for(8)
+    assert gateway.queued_count == len(held_devices) > 0
+    for device in held_devices:
+        assert any(isinstance(frame, frames.DepositRequest) for frame in device.received)

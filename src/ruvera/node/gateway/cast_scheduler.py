@@ -13,7 +13,7 @@ from ruvera.node.gateway.actions import Action
 from ruvera.node.gateway.availability import Availability
 from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.cast_driver import CastDriver
-from ruvera.node.gateway.cast_state import CastState
+from ruvera.node.gateway.cast_state import CastState, DepositState
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.gateway.load_control import LoadControl
@@ -72,7 +72,7 @@ class CastScheduler:
         self._driver = driver
         self._load = load
         self._balancer = QueueBalancer(context, self._queue, self._accepts_voters)
-        self._is_admission_scheduled = False
+        self._is_admission_scheduled = self._has_held_casts = False
         context.loads.set_backlog_source(self.has_backlog)
 
     @property
@@ -136,6 +136,7 @@ class CastScheduler:
     def serve_queue(self) -> None:
         """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
         if self._queue and self._availability.is_available():
+            self._enqueue_held_casts()
             self._balancer.query_peer()
             self.schedule_admissions()
 
@@ -185,7 +186,16 @@ class CastScheduler:
         elif not self._availability.should_hold_arrival(cast):
             cast.session.redirect()
             return
+        self._has_held_casts = True
         self._queue_cast(cast, cast.hold(), frames.MAX_BACKOFF_S)
+
+    def _enqueue_held_casts(self) -> None:
+        """Let the casts of an ended outage deposit while they wait for capacity."""
+        is_open = self._clock.period in (frames.Period.OPEN, frames.Period.GRACE)
+        if self._has_held_casts and is_open:
+            self._has_held_casts = False
+            for cast in [x for x in self._queue if x.deposit.state is DepositState.INACTIVE]:
+                self._driver.perform_actions(cast, cast.enqueue())
 
     def _queue_cast(self, cast: Cast, actions: list[Action], expected_wait_s: float) -> None:
         self._driver.perform_actions(cast, actions)
