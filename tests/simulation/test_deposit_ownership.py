@@ -186,11 +186,14 @@ def test_lagging_servers_get_few_deposits_at_once(election, monkeypatch):
 
 
 @pytest.mark.parametrize("grace_s", [1, 2])
-def test_cast_just_before_the_closing_time_deposits_within_a_short_grace(election):
+def test_cast_just_before_the_closing_time_deposits_within_a_short_grace(election, grace_s):
     """K760: only a cast in the grace got its request early."""
     record_messages(election, SubmitTickets, should_drop=lambda _: True)
-    election.schedule_close(delay_s=3.05)
-    devices = election.add_devices(3, rtt_ms=20, reading_s=3)
+    election.schedule_close(delay_s=3)
+    election.world.run_for(2.7)
+    devices = election.add_devices(3, rtt_ms=20)
+    election.world.run_for(0.3 + grace_s)
+    assert all(device.deposit_s for device in devices)
     assert_all_counted(election, devices)
 
 

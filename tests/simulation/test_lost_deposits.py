@@ -317,7 +317,8 @@ def test_deposits_that_no_server_has_do_not_starve_the_search(election, monkeypa
     host.start()
     election.wait_until_open()
     election.world.run_for(20)
-    assert host.program.deposits.recorder.get_proof_index(12) is not None
+    digest = election.get_state().deposits.get_deposit(12).digest
+    assert host.program.deposits.table.has_deposit(digest)
 
 
 def test_helpdesk_is_not_told_of_a_deposit_whose_shares_are_lost(election):
