@@ -71,6 +71,18 @@ def test_voter_page_of_200_servers_is_under_150_kb():
     assert len(gzip.compress(site["index.html"], 6)) < 150_000
 
 
+def test_voter_page_omits_only_messages_that_its_script_does_not_name():
+    site = build_site(ELECTION.manifest, expand_server_urls(ELECTION.manifest, URL_TEMPLATE))
+    voter_page, status_page = site["index.html"].decode(), site["status.html"].decode()
+    voter_keys, all_keys = (
+        extract_site_data(page)["translations"][0]["messages"].keys()
+        for page in (voter_page, status_page)
+    )
+    omitted_groups = {key.split(".")[0] for key in all_keys - voter_keys}
+    assert "certificate" in omitted_groups
+    assert not omitted_groups & set(re.findall(r'["`](\w+)\.[\w$]', voter_page))
+
+
 def test_markup_in_the_question_stays_text():
     question = '</script><!--<script>alert("$title")</script> \u00f1'
     site = build_site(replace_question(ELECTION.manifest, text=question), ["a", "b", "c"])
@@ -132,7 +144,7 @@ def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(
     warning = run_build(tmp_path, "--translation", path).stderr
     assert new_key in warning
     assert "review.submit" not in warning
-    [translation] = extract_site_data((tmp_path / "site/index.html").read_text())["translations"]
+    [translation] = extract_site_data((tmp_path / "site/status.html").read_text())["translations"]
     assert translation["messages"]["review.submit"] == "Votar"
     assert translation["messages"]["conduct.add"] == "Members added"
 

@@ -60,7 +60,9 @@ def describe_voters(
             {"public_key": keys.get(voter, b""), "ledger_index": get_receipt_index(voter)}
             for voter in voters
         ]
-        yield f"voters/{number}", {"voters": items, "proof": proof, "grants": grants}
+        postal = sorted(electorate.amendments.postal_voters.intersection(voters))
+        document = {"voters": items, "proof": proof, "grants": grants, "postal_voters": postal}
+        yield f"voters/{number}", document
 
 
 def _prove_entry(record: VerifiedRecord, line: LedgerLine) -> dict[str, bytes]:

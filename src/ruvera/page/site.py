@@ -29,7 +29,10 @@ INDEX_FILE = "index.html"
 
 _PACKAGE = files("ruvera.page")
 _STYLE_FILE = "style.css"
-_PAGE_SCRIPTS = {INDEX_FILE: "voter.js", "status.html": "status.js"}
+_STATUS_FILE = "status.html"
+_PAGE_SCRIPTS = {INDEX_FILE: "voter.js", _STATUS_FILE: "status.js"}
+# The voter page omits these groups of messages, and the status page has them all.
+_NON_VOTER_KEY_PREFIXES = ("certificate.", "conduct.", "paper.", "result.", "servers.", "turnout.")
 # Only what a Content Security Policy can name: it has no syntax for an IPv6 address.
 _SITE_DATA_PATTERN = re.compile(rb'<script id="site" type="application/json">([^<]*)')
 _MAX_PAGE_BYTES = 2**26
@@ -67,14 +70,15 @@ def build_site(
     site = {path.name: path.read_bytes() for path in (_PACKAGE / "static").iterdir()}
     site[MANIFEST_FILE] = encode_manifest(manifest)
     pinned_manifest = pin_manifest(manifest, server_urls, election_key)
-    data = {"manifest": pinned_manifest, "translations": translations}
-    # Escaping "<" keeps an officer's text from closing the script element.
-    site_json = json.dumps(msgspec.to_builtins(data), ensure_ascii=False).replace("<", "\\u003c")
     template = Template((_PACKAGE / "template.html").read_text(encoding="utf-8"))
     # Inline assets save a round trip, and make one file's hash cover the whole page.
     style = site.pop(_STYLE_FILE).decode()
     for page_name, script_name in _PAGE_SCRIPTS.items():
         script = site.pop(script_name).decode()
+        page_translations = [_select_page_messages(item, page_name) for item in translations]
+        data = msgspec.to_builtins({"manifest": pinned_manifest, "translations": page_translations})
+        # Escaping "<" keeps an officer's text from closing the script element.
+        site_json = json.dumps(data, ensure_ascii=False).replace("<", "\\u003c")
         fields = {
             "language": translations[0].language,
             "direction": translations[0].direction,
@@ -89,9 +93,17 @@ def build_site(
     return site
 
 
+def _select_page_messages(translation: Translation, page_name: str) -> Translation:
+    prefixes = _NON_VOTER_KEY_PREFIXES if page_name == INDEX_FILE else ()
+    messages = {
+        key: text for key, text in translation.messages.items() if not key.startswith(prefixes)
+    }
+    return msgspec.structs.replace(translation, messages=messages)
+
+
 def load_site_translations(site_directory: Path) -> list[Translation]:
     """Return the translations with which the site in `site_directory` was built."""
-    path = site_directory / INDEX_FILE
+    path = site_directory / _STATUS_FILE
     documents = _load_site_data(path).translations
     return [decode_translation(bytes(item), f"translation in {path}") for item in documents]
 

@@ -31,6 +31,7 @@ _RETIRED_KEYS = {
     "check.valid",
     "code.error.unknown",
     "conduct.grace_ballots",
+    "deposit.text",
     "failure.exposed.text",
     "failure.exposed.title",
     "failure.storage.text",

@@ -19,6 +19,7 @@ const VoterFile = z.object({
   voters: z.array(z.object({ public_key: Base64Bytes, ledger_index: z.nullable(Index) })),
   proof: Base64Bytes,
   grants: z.array(JsonAmended),
+  postal_voters: z._default(z.array(Index), []),
 });
 const StoredEntry = z.object({ payload: Base64Bytes, verdict: Base64Bytes, proof: Base64Bytes });
 
@@ -34,6 +35,7 @@ export async function fetchFinalStatus(
   }
   const status = { period: "closed", closesAtS: certificate.closes_at_s, receipt: null } as const;
   const voter = await fetchVoter(manifest, siteUrl, certificate, voterIndex);
+  if (voter?.isPostal) return { ...status, refusal: "postal" };
   if (!voter || !equalBytes(voter.publicKey, signingKey.publicKey)) {
     return { ...status, refusal: "wrong_code" };
   }
@@ -56,10 +58,10 @@ async function fetchVoter(
   siteUrl: string,
   certificate: Certificate,
   voterIndex: number,
-): Promise<{ publicKey: Uint8Array; receipt: Receipt | null } | null> {
+): Promise<{ publicKey: Uint8Array; receipt: Receipt | null; isPostal?: boolean } | null> {
   if (voterIndex >= manifest.rollSize + (certificate.amendment_counts.add ?? 0)) return null;
   const fileNumber = Math.floor(voterIndex / VOTERS_PER_FILE);
-  const { voters, proof, grants } = await fetchFinalFile(
+  const { voters, proof, grants, postal_voters } = await fetchFinalFile(
     siteUrl,
     `voters/${fileNumber}`,
     VoterFile,
@@ -70,7 +72,10 @@ async function fetchVoter(
   await verifyMemberKeys(manifest, new Map(keys.filter(([, key]) => key.length)), proof, grants);
   const voter = voters[voterIndex % VOTERS_PER_FILE];
   if (!voter) return null;
-  if (voter.ledger_index === null) return { publicKey: voter.public_key, receipt: null };
+  if (voter.ledger_index === null) {
+    const isPostal = postal_voters.includes(voterIndex);
+    return { publicKey: voter.public_key, receipt: null, isPostal };
+  }
   const entry = await fetchProvenEntry(siteUrl, voter.ledger_index);
   const receipt = {
     version: RECEIPT_VERSION,

@@ -5,10 +5,14 @@ import { type ProvenEntry, verifyProvenEntry } from "./checkpoint.ts";
 import { decodeVerdict } from "./entries.ts";
 import type { Manifest } from "./manifest.ts";
 
-/** `clusterId` is that of the peer cluster that reserved the voter at the time, if one did. */
+/**
+ * `clusterId` is that of the peer cluster that reserved the voter at the time, if one did.
+ * `isFinal` shows an exclusive deposit of an unreserved voter, which no other ballot can replace.
+ */
 export interface ProvenDeposit {
   digest: Uint8Array;
   clusterId: Uint8Array | null;
+  isFinal: boolean;
 }
 
 /** Returns the deposit of `voterIndex` that `proven` shows, or throws VerificationError. */
@@ -27,10 +31,11 @@ export async function verifyDepositProof(
       `ledger entry ${proven.index} has no deposit of voter ${voterIndex}`,
     );
   }
-  if (!conflict) return { digest: deposit.digest, clusterId: null };
+  if (!conflict) return { digest: deposit.digest, clusterId: null, isFinal: deposit.isExclusive };
   if (conflict.reason === "reserved")
-    return { digest: deposit.digest, clusterId: conflict.reference };
-  if (conflict.reason === "has_deposit") return { digest: conflict.reference, clusterId: null };
+    return { digest: deposit.digest, clusterId: conflict.reference, isFinal: false };
+  if (conflict.reason === "has_deposit")
+    return { digest: conflict.reference, clusterId: null, isFinal: false };
   throw new VerificationError(
     `ledger entry ${proven.index} skipped the deposit of voter ${voterIndex}: ${conflict.reason}`,
   );

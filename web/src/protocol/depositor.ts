@@ -29,10 +29,13 @@ import type { ServerClaims } from "./server-claims.ts";
  * The ledger holds the voter's deposit `digest`, so the member may leave. It is no receipt.
  *
  * `isSoleBallot` is false if an earlier ballot with this code may count instead of this cast's.
+ * `isOwn` is true for this cast's deposit, and `isFinal` for one that no other ballot can replace.
  */
 export interface DepositProof {
   digest: Uint8Array;
   isSoleBallot: boolean;
+  isOwn: boolean;
+  isFinal: boolean;
 }
 
 /** Returns whether the device may take a new seat. A ballot has at most one peer sum. */
@@ -172,12 +175,13 @@ export class Depositor {
     serverName: string,
   ): DepositProof | null {
     const { proof } = this;
-    const { digest } = proven;
+    const { digest, isFinal } = proven;
     if (proof && equalBytes(proof.digest, digest)) return proof;
     const isOwn = isOwnDeposit(state, digest);
     const isNew = isOwn && isRecent(this.#depositedAtMs);
     if (!isNew && !this.claims.confirmProof(bytesToHex(digest), serverName)) return null;
-    return (this.proof = { digest, isSoleBallot: isOwn && !hasOtherBallot(state, proven) });
+    const isSoleBallot = isOwn && !hasOtherBallot(state, proven);
+    return (this.proof = { digest, isSoleBallot, isOwn, isFinal });
   }
 
   /** Forgets `proof` if `frame` shows that its gateway lacks the deposit. */

@@ -120,10 +120,19 @@ function createSnapshot({ server, status, turnout }: ServerResponse): Snapshot {
 const search = new ServerSearch(manifest.servers);
 let confirmedClosesAtS = manifest.closesAtS;
 
+/** Returns null unless enough servers agree that the election is cancelled. */
+async function confirmCancellation(): Promise<Snapshot | null> {
+  search.forgetServer();
+  const timeout = AbortSignal.timeout(RESULT_TIMEOUT_MS);
+  const reason = await fetchAgreedCancellation(manifest, timeout).catch(() => null);
+  return reason ? createCancelledSnapshot(reason) : null;
+}
+
 /** Returns a snapshot without the turnout and the result. */
 export async function fetchStatusSnapshot(): Promise<Snapshot | SearchFailure> {
   const response = await search.findResponse(fetchServerStatus);
   if (typeof response === "string") return response;
+  if (response.status.phase === "cancelled") return (await confirmCancellation()) ?? "unreachable";
   const confirmed = await confirmSchedule(
     manifest,
     response,
@@ -147,11 +156,7 @@ export async function fetchFullSnapshot(
   // One server must not be able to withhold the result for good.
   if (Date.now() >= 1000 * manifest.closesAtS) search.forgetServer();
   const timeout = AbortSignal.timeout(RESULT_TIMEOUT_MS);
-  if (response.status.phase === "cancelled") {
-    search.forgetServer();
-    const reason = await fetchAgreedCancellation(manifest, timeout).catch(() => null);
-    return reason ? createCancelledSnapshot(reason) : snapshot;
-  }
+  if (response.status.phase === "cancelled") return (await confirmCancellation()) ?? snapshot;
   if (response.status.phase !== "decrypted") return snapshot;
   const result = await fetchAgreedResult(manifest, timeout).catch(() => null);
   // This server may have lied about the phase.

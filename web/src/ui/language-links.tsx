@@ -1,8 +1,14 @@
 import { manifest, translations } from "./site.ts";
 import { selectByLanguage, translate, translation } from "./translation.ts";
 
-/** Links to each language of the interface or of a question. */
-export function LanguageLinks() {
+/** Links to each language of the interface or of a question. `onChange` replaces a page load. */
+export function LanguageLinks({ onChange }: { onChange: (() => void) | undefined }) {
+  const changeLanguage = (event: MouseEvent, language: string) => {
+    if (!onChange || event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    history.replaceState(history.state, "", `?lang=${language}${location.hash}`);
+    onChange();
+  };
   const wordings = manifest.questions.flatMap((question) => question.wordings);
   const languages = wordings.map(({ language }) => language).filter(Boolean);
   // The link of "es-MX" also selects the interface in "es".
@@ -25,6 +31,9 @@ export function LanguageLinks() {
           key={language}
           href={`?lang=${language}`}
           lang={language}
+          onClick={(event) => {
+            changeLanguage(event, language);
+          }}
           aria-current={language === current.language || undefined}
         >
           {name}

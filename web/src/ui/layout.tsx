@@ -1,12 +1,13 @@
 /** The frame and the components that both pages share. */
 
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { type ComponentChildren, render } from "preact";
+import { cloneElement, type ComponentChildren, render, type VNode } from "preact";
 import { Icon, type IconName } from "./icon.tsx";
 import { LanguageLinks } from "./language-links.tsx";
 import { Message } from "./message.tsx";
+import { updateQuestions } from "./question.tsx";
 import { manifest } from "./site.ts";
-import { formatDigest, translate, translation } from "./translation.ts";
+import { formatDigest, translate, translation, updateTranslation } from "./translation.ts";
 
 const PAGES = [
   { name: "vote", path: "./" },
@@ -25,14 +26,20 @@ export const siteName = manifest.organization || translate("site.name");
 const root = document.body.appendChild(document.createElement("div"));
 
 /** Synchronously shows `content`, in place of that of an earlier call. */
-export function renderPage(currentPage: PageName, content: ComponentChildren): void {
+export function renderPage(currentPage: PageName, content: VNode | null): void {
+  // A page load would erase the answers, which are only in memory.
+  const renderAgain = () => {
+    updateTranslation();
+    updateQuestions();
+    renderPage(currentPage, content && cloneElement(content));
+  };
   document.documentElement.lang = translation.language;
   document.documentElement.dir = translation.direction;
   root.className = `page page-${currentPage}`;
   render(
     <>
       <Header currentPage={currentPage} />
-      <LanguageLinks />
+      <LanguageLinks onChange={currentPage === "vote" ? renderAgain : undefined} />
       <main>{content}</main>
       <Footer />
     </>,

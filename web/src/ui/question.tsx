@@ -33,14 +33,22 @@ function localizeQuestion(question: Question) {
   };
 }
 
-export const questions = manifest.questions.map(localizeQuestion);
+export let questions: LocalizedQuestion[];
 /** The question of a ballot that has no other. */
-export const soleQuestion = questions.length === 1 ? getItem(questions, 0) : null;
+export let soleQuestion: LocalizedQuestion | null;
 /** One line about the whole ballot, above `QuestionDisclosure`. */
-export const summary = soleQuestion ?? {
-  excerpt: translate("site.question_count", { count: questions.length }),
-  language: undefined,
-};
+export let summary: Pick<LocalizedQuestion, "excerpt" | "language">;
+
+/** Selects each question's wording for the current translation and the URL's language. */
+export function updateQuestions(): void {
+  questions = manifest.questions.map(localizeQuestion);
+  soleQuestion = questions.length === 1 ? getItem(questions, 0) : null;
+  summary = soleQuestion ?? {
+    excerpt: translate("site.question_count", { count: questions.length }),
+    language: undefined,
+  };
+}
+updateQuestions();
 
 /** A link opens in a new tab, because leaving the ballot erases its answers. */
 export function QuestionDetails({ question }: { question: LocalizedQuestion }) {

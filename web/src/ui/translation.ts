@@ -37,12 +37,20 @@ function getPrimarySubtag(tag: string): string {
   return tag.replace(/-.*/, "");
 }
 
-export const translation = selectByLanguage(translations);
-// The reader's regional variant of the page's language decides the order of day and month.
-const locale =
-  navigator.languages.find(
-    (tag) => tag.startsWith(`${translation.language}-`) && !tag.includes("@"),
-  ) ?? translation.language;
+/** The reader's regional variant of `language` decides the order of day and month. */
+function selectLocale(language: string): string {
+  const isVariant = (tag: string) => tag.startsWith(`${language}-`) && !tag.includes("@");
+  return navigator.languages.find(isVariant) ?? language;
+}
+
+export let translation = selectByLanguage(translations);
+let locale = selectLocale(translation.language);
+
+/** Selects the translation again, after the URL's language has changed. */
+export function updateTranslation(): void {
+  translation = selectByLanguage(translations);
+  locale = selectLocale(translation.language);
+}
 
 export type MessageValues = Record<string, string | number>;
 

@@ -1,5 +1,6 @@
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Answers } from "../election/question.ts";
+import { manifest } from "../ui/site.ts";
 import type { SessionView } from "../worker/views.ts";
 import { BallotScreen } from "./ballot-screen.tsx";
 import { CastingScreen, LoadingScreen, OtherTabScreen } from "./casting-screen.tsx";
@@ -9,6 +10,7 @@ import { FailureScreen } from "./failure-screen.tsx";
 import { OwnerScreen } from "./owner-screen.tsx";
 import { ReceiptScreen } from "./receipt-screen.tsx";
 import { INITIAL_STATE, SessionContext } from "./screen.tsx";
+import { deriveScreenState } from "./screen-state.ts";
 import {
   canDetectOtherMembers,
   isTabSuperseded,
@@ -37,13 +39,21 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
   const castId = useRef(content && "code" in content ? content.castId : undefined);
   const finalState = content && "finalState" in content ? content.finalState : null;
   const { state, updateState, isSupported, callSession } = useSession({
-    ...(finalState ?? INITIAL_STATE),
+    ...INITIAL_STATE,
+    ...finalState,
     view: { kind: code || finalState ? "loading" : "code" },
   });
-  const { view, member } = state;
+  const { member, schedule } = state;
   const publicSchedule = usePublicSchedule(state, (schedule) => {
     void callSession((session) => session.followSchedule(schedule));
   });
+  const { isCancelled, interruption } = publicSchedule;
+  const remainingS = schedule.closesAtS + manifest.graceS - Date.now() / 1000;
+  const { view, ...screenState } = deriveScreenState(
+    { phase: isCancelled ? "cancelled" : schedule.period, interruption, remainingS },
+    state.view,
+    state.record,
+  );
   const [isOwnerConfirmed, setIsOwnerConfirmed] = useState(!isRestored);
   // A running cast keeps its tab although another member's code has been opened.
   const isSuperseded = isTabSuperseded();
@@ -99,10 +109,10 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     };
   }, [member?.tag]);
   useLayoutEffect(() => {
-    if ("receipt" in view) saveContent({ finalState: state });
+    if ("receipt" in state.view) saveContent({ finalState: state });
     else if (code)
       saveContent({ code, isCasting: view.kind === "casting", castId: castId.current });
-  }, [member?.tag, view.kind]);
+  }, [member?.tag, view.kind, state.view.kind]);
 
   const renderScreen = () => {
     if (!isSupported) return <FailureScreen reason="unsupported" />;
@@ -138,18 +148,16 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
         return <CastingScreen {...view} />;
       case "other_tab":
         return (
-          <OtherTabScreen onTakeOver={() => void callSession((session) => session.takeOver())} />
+          <OtherTabScreen
+            {...view}
+            onTakeOver={() => void callSession((session) => session.takeOver())}
+          />
         );
       case "deposited":
         return <DepositScreen {...view} onFinish={finishSession} />;
       case "pending_deposit": {
         const showBallot = () => void callSession((session) => session.showBallot());
-        return (
-          <PendingDepositScreen
-            onVoteAgain={view.canVoteAgain ? showBallot : undefined}
-            onFinish={finishSession}
-          />
-        );
+        return <PendingDepositScreen onVoteAgain={showBallot} onFinish={finishSession} />;
       }
       case "saved":
       case "other_ballot":
@@ -172,8 +180,9 @@ export function VoterApp({ content, isRestored, wasSuperseded, onCleared }: Vote
     ...state,
     // The code's suffix is the answer to the question of `OwnerScreen`.
     member: isOwnerUnknown ? null : member,
-    isScheduleShown: isScheduleShown(view),
+    isScheduleShown: !isCancelled && isScheduleShown(view),
     ...publicSchedule,
+    ...screenState,
   };
   return <SessionContext.Provider value={context}>{renderScreen()}</SessionContext.Provider>;
 }

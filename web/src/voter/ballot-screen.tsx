@@ -4,7 +4,6 @@ import { type Answers, isValidAnswer } from "../election/question.ts";
 import { questions, soleQuestion } from "../ui/question.tsx";
 import { translate } from "../ui/translation.ts";
 import { suspendPointerEvents } from "./double-tap.ts";
-import { GraceNotice } from "./grace-notice.tsx";
 import { getHeadingId, QuestionField } from "./question-field.tsx";
 import { PLURAL_SUFFIX, ReviewScreen } from "./review-screen.tsx";
 import { OtherCodeButton, Screen, SessionContext } from "./screen.tsx";
@@ -83,7 +82,6 @@ export function BallotScreen({
       title={soleQuestion?.heading ?? translate("ballot.title")}
       titleLanguage={soleQuestion?.language}
     >
-      <GraceNotice />
       {/* autocomplete="off" keeps the selection out of the browser's session history. */}
       <form autocomplete="off" onSubmit={submitAnswers}>
         {questions.map((question, questionIndex) => (

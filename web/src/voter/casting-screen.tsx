@@ -80,11 +80,17 @@ export function LoadingScreen({ onCancel }: { onCancel: () => void }) {
   );
 }
 
-export function OtherTabScreen({ onTakeOver }: { onTakeOver: () => void }) {
+export function OtherTabScreen({
+  hasChoice,
+  onTakeOver,
+}: {
+  hasChoice: boolean;
+  onTakeOver: () => void;
+}) {
   return (
-    <Screen step={4} title={translate("casting.title")}>
+    <Screen step={4} title={translate(hasChoice ? "casting.title" : "other_tab.title")}>
       <Notice tone="warning" icon="clock">
-        {translate("other_tab.text")}
+        {translate(hasChoice ? "other_tab.text" : "other_tab.unknown")}
       </Notice>
       <p class="pending">
         <span class="spinner" />

@@ -1,9 +1,8 @@
 import { useContext, useRef, useState } from "preact/hooks";
 import { Notice, RECEIPT_CHECK_FRAGMENT } from "../ui/layout.tsx";
 import { QuestionDisclosure, summary } from "../ui/question.tsx";
-import { manifest } from "../ui/site.ts";
-import { formatDateTime, translate } from "../ui/translation.ts";
-import type { Schedule, SessionView } from "../worker/views.ts";
+import { translate } from "../ui/translation.ts";
+import type { SessionView } from "../worker/views.ts";
 import { CheckScreen, type CheckScreenProps } from "./check-screen.tsx";
 import { Screen, SessionContext } from "./screen.tsx";
 
@@ -31,25 +30,14 @@ export function CodeScreen({
       {isChecking ? (
         <CheckScreen checkReceipt={checkReceipt} onBack={toggleCheck} />
       ) : (
-        <CodeForm {...formProps} schedule={context.schedule} onCheckReceipt={toggleCheck} />
+        <CodeForm {...formProps} onCheckReceipt={toggleCheck} />
       )}
     </SessionContext.Provider>
   );
 }
 
-function PeriodNotice({ period, closesAtS }: Schedule) {
-  const { recoveryAdvice } = useContext(SessionContext);
-  if (period === null || period === "open" || recoveryAdvice) return null;
-  const time = formatDateTime(period === "before_opening" ? manifest.opensAtS : closesAtS);
-  return (
-    <Notice tone="warning" icon="clock">
-      {translate(`code.period.${period}`, { time })}
-    </Notice>
-  );
-}
-
-function CodeForm(props: CodeFormProps & { schedule: Schedule; onCheckReceipt: () => void }) {
-  const { initialCode, defect, wasSuperseded, schedule, onSubmit, onCheckReceipt } = props;
+function CodeForm(props: CodeFormProps & { onCheckReceipt: () => void }) {
+  const { initialCode, defect, wasSuperseded, onSubmit, onCheckReceipt } = props;
   const [code, setCode] = useState(initialCode);
   const input = useRef<HTMLInputElement>(null);
   const submitCode = (event: Event) => {
@@ -59,7 +47,6 @@ function CodeForm(props: CodeFormProps & { schedule: Schedule; onCheckReceipt: (
   };
   return (
     <Screen step={1} title={translate("code.title")}>
-      <PeriodNotice {...schedule} />
       {wasSuperseded && (
         <Notice tone="neutral" icon="lock">
           {translate("code.superseded")}

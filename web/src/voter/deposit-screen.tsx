@@ -7,18 +7,20 @@ import { Screen, SessionContext } from "./screen.tsx";
 
 // A deposit is not saved, so its screens have no check mark and no green.
 const BADGE = { tone: "neutral", icon: "clock" } as const;
+const TEXT_KEYS = {
+  own: "deposit.leave",
+  other: "deposit.other",
+  either: "deposit.earlier",
+} as const;
 
 /** A running cast whose deposit the ledger has recorded. The member may close the page. */
-export function DepositScreen({
-  mayBeSuperseded,
-  onFinish,
-}: DepositView & { onFinish: () => void }) {
-  const title = translate(mayBeSuperseded ? "deposit.earlier.title" : "deposit.title");
+export function DepositScreen({ countedBallot, onFinish }: DepositView & { onFinish: () => void }) {
+  const { canVoteAgain } = useContext(SessionContext);
+  const title = translate(countedBallot === "own" ? "deposit.title" : "deposit.earlier.title");
   return (
     <Screen badge={BADGE} title={title}>
       <p>
-        {translate(mayBeSuperseded ? "deposit.earlier" : "deposit.leave")}{" "}
-        {translate("deposit.text")}
+        {translate(TEXT_KEYS[countedBallot])} {canVoteAgain && translate("deposit.repeat")}
       </p>
       <ReceiptNotice />
       <button onClick={onFinish}>{translate("receipt.finish")}</button>
@@ -27,21 +29,22 @@ export function DepositScreen({
 }
 
 interface PendingDepositScreenProps {
-  /** Undefined if the member can cast no further ballot. */
-  onVoteAgain: (() => void) | undefined;
+  onVoteAgain: () => void;
   onFinish: () => void;
 }
 
 /** A member without a running cast, whose deposit has no receipt yet. */
 export function PendingDepositScreen({ onVoteAgain, onFinish }: PendingDepositScreenProps) {
+  const { canVoteAgain, record } = useContext(SessionContext);
+  const isFinal = record === "final_deposit";
   return (
     <Screen badge={BADGE} title={translate("deposit.pending.title")}>
       <p>{translate("deposit.pending.text")}</p>
       <ReceiptNotice />
-      {onVoteAgain && (
+      {canVoteAgain && (
         <>
-          <p>{translate("deposit.pending.again")}</p>
-          <button class="primary" onClick={onVoteAgain}>
+          <p>{translate(isFinal ? "deposit.pending.repeat" : "deposit.pending.again")}</p>
+          <button class={isFinal ? undefined : "primary"} onClick={onVoteAgain}>
             {translate("failure.vote_again")}
           </button>
         </>

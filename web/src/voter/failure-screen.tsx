@@ -12,6 +12,7 @@ const MESSAGE_GROUPS = {
   too_late: "too_late",
   revoked: "revoked",
   postal: "postal",
+  postal_closed: "postal_closed",
   cancelled: "cancelled",
   dropped: "dropped",
   storage: "storage",
@@ -31,15 +32,15 @@ interface FailureScreenProps {
 }
 
 export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps) {
-  const { period, closesAtS } = useContext(SessionContext).schedule;
+  const { schedule, canVoteAgain } = useContext(SessionContext);
   const group = MESSAGE_GROUPS[reason];
   const isVoteAgain = group === "no_receipt" || group === "dropped";
-  const isOver = group === "closed" || group === "ended" || group === "too_late";
+  const isOver =
+    group === "closed" || group === "ended" || group === "too_late" || group === "postal_closed";
   const icon = isOver || group === "not_open" ? "clock" : "warning";
-  const time = formatDateTime(group === "not_open" ? manifest.opensAtS : closesAtS);
+  const time = formatDateTime(group === "not_open" ? manifest.opensAtS : schedule.closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
-  const isFinal =
-    group === "revoked" || group === "postal" || (group === "dropped" && period === "closed");
+  const isFinal = group === "revoked" || group === "postal" || (isVoteAgain && !canVoteAgain);
   const textKey =
     group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (

@@ -4,7 +4,6 @@ import { Fact, Notice } from "../ui/layout.tsx";
 import { type LocalizedQuestion, questions, soleQuestion } from "../ui/question.tsx";
 import { translate } from "../ui/translation.ts";
 import { DOUBLE_TAP_INTERVAL_MS } from "./double-tap.ts";
-import { GraceNotice } from "./grace-notice.tsx";
 import { QuestionFact, Screen } from "./screen.tsx";
 
 /** Selects the singular or the plural of the messages that name the member's choices. */
@@ -32,7 +31,6 @@ export function ReviewScreen({ selections, onCast, onChange }: ReviewScreenProps
   };
   return (
     <Screen step={3} title={translate(`review.title${PLURAL_SUFFIX}`)}>
-      <GraceNotice />
       {soleQuestion ? (
         <dl class="panel">
           <QuestionFact />

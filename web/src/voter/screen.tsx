@@ -7,11 +7,16 @@ import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
 import type { SessionState } from "../worker/views.ts";
+import type { ScreenState } from "./screen-state.ts";
 import type { PublicSchedule } from "./use-public-schedule.ts";
 
 const STEP_COUNT = 4;
 
-interface ScreenContext extends Omit<SessionState, "view">, PublicSchedule {
+interface ScreenContext
+  extends
+    Omit<SessionState, "view">,
+    Omit<ScreenState, "view">,
+    Pick<PublicSchedule, "graceEndS" | "isCloseUnconfirmed" | "deposits"> {
   /** False for a view that does not follow the schedule, whose times could thus be stale. */
   isScheduleShown: boolean;
 }
@@ -19,12 +24,15 @@ interface ScreenContext extends Omit<SessionState, "view">, PublicSchedule {
 export const INITIAL_STATE: Omit<SessionState, "view"> = {
   member: null,
   schedule: { period: null, closesAtS: manifest.closesAtS },
+  record: "unknown",
 };
 export const SessionContext = createContext<ScreenContext>({
   ...INITIAL_STATE,
   isScheduleShown: true,
   graceEndS: null,
   isCloseUnconfirmed: false,
+  notices: [],
+  canVoteAgain: false,
 });
 
 interface ScreenProps {
@@ -38,11 +46,12 @@ interface ScreenProps {
 
 /** One state of the voter page. Its heading takes the focus, so a screen reader announces it. */
 export function Screen({ title, titleLanguage, step, badge, children }: ScreenProps) {
-  const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed, recoveryAdvice } =
+  const { member, schedule, isScheduleShown, graceEndS, isCloseUnconfirmed, notices } =
     useContext(SessionContext);
   const closingTime = isCloseUnconfirmed
     ? translate("status.period_unknown", { start: formatDateTime(manifest.opensAtS) })
     : translate("site.closing_time", { time: formatDateTime(schedule.closesAtS) });
+  const noticeTimeS = schedule.period === "before_opening" ? manifest.opensAtS : schedule.closesAtS;
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
     document.title = `${title} · ${siteName}`;
@@ -76,11 +85,11 @@ export function Screen({ title, titleLanguage, step, badge, children }: ScreenPr
           {title}
         </h1>
       </div>
-      {isScheduleShown && recoveryAdvice && (
-        <Notice tone="warning" icon="warning">
-          {translate(recoveryAdvice)}
+      {notices.map((key) => (
+        <Notice key={key} tone="warning" icon="warning">
+          {translate(key, { time: formatDateTime(noticeTimeS) })}
         </Notice>
-      )}
+      ))}
       {children}
     </section>
   );

@@ -17,6 +17,7 @@ import type { BallotStatus } from "../protocol/welcome.ts";
 import { checkCount, checkReceiptFile, type ReceiptCheck } from "./receipt-check.ts";
 import {
   describeError,
+  describeRecord,
   describeRefusal,
   type OutcomeView,
   type Schedule,
@@ -29,6 +30,8 @@ const CODE_SUFFIX_LENGTH = 4;
 const FINAL_LOOKUP_INTERVAL_MS = 15_000;
 // A slow phone has its status by then, unless the servers are overloaded or unreachable.
 const STATUS_TIMEOUT_MS = 4000;
+// A cancelled election has final files before its closing time. They must precede the ballot.
+const EARLY_FINAL_LOOKUP_DELAY_MS = STATUS_TIMEOUT_MS - 500;
 // A grace lasts at most an hour, and outages pause it for at most another.
 const MAX_PAUSED_GRACE_S = 7200;
 
@@ -164,7 +167,10 @@ export class VoterSession {
     }
     this.#showView(
       { kind: "loading" },
-      { member: { tag, codeSuffix: extractCode(code).slice(-CODE_SUFFIX_LENGTH) } },
+      {
+        member: { tag, codeSuffix: extractCode(code).slice(-CODE_SUFFIX_LENGTH) },
+        record: "unknown",
+      },
     );
     return this.#runner;
   }
@@ -179,8 +185,10 @@ export class VoterSession {
 
   /** Shows `outcome`, or else the ballot, for as long as the servers still allow a cast. */
   async #showOutcome(runner: VoterRunner, outcome: SessionView | null): Promise<void> {
-    this.#showView(outcome ?? { kind: "loading" });
-    if (outcome?.kind === "pending_deposit") {
+    const isPending = outcome?.kind === "pending_deposit";
+    const record = describeRecord(runner.client.device.depositProof);
+    this.#showView(outcome ?? { kind: "loading" }, isPending ? { record } : {});
+    if (isPending) {
       // A recovery may drop the deposit.
       this.#idleView = { kind: "failure", reason: "no_receipt" };
       return this.#followStatus(runner, this.#idleView);
@@ -211,7 +219,12 @@ export class VoterSession {
         const view = receipt ? await runner.resume(receipt) : this.#describeStatus(runner, status);
         const { period, closesAtS } = status;
         this.#verifiedSchedule = { period, closesAtS };
-        this.#showView(view ?? idleView, { schedule: this.#verifiedSchedule });
+        // The servers refuse a postal voter before they state a period or an extension.
+        const reported =
+          status.refusal === "postal" && !period ? this.#reportedSchedule : undefined;
+        const schedule = reported ?? this.#verifiedSchedule;
+        const record = describeRecord(client.device.depositProof);
+        this.#showView(view ?? idleView, { schedule, record });
       });
     this.#statusRequest.abort();
     const controller = (this.#statusRequest = new AbortController());
@@ -280,7 +293,8 @@ export class VoterSession {
     { client }: VoterRunner,
     signal: AbortSignal,
   ): Promise<BallotStatus | null> {
-    if (Date.now() < 1000 * this.manifest.closesAtS) await sleep(FINAL_LOOKUP_INTERVAL_MS, signal);
+    if (Date.now() < 1000 * this.manifest.closesAtS)
+      await sleep(EARLY_FINAL_LOOKUP_DELAY_MS, signal);
     while (!signal.aborted) {
       try {
         return await fetchFinalStatus(this.manifest, this.siteUrl, client.device.credential);

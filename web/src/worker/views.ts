@@ -5,6 +5,7 @@ import { StorageError } from "../client/row-log.ts";
 import type { CastProgress } from "../client/voter.ts";
 import { type CodeDefect, InvalidCodeError } from "../election/credentials.ts";
 import { encodeReceipt, type Receipt, type ReceiptDetails } from "../election/receipt.ts";
+import type { DepositProof } from "../protocol/depositor.ts";
 import type { CastResult, FailureReason } from "../protocol/device-step.ts";
 import type { RefusalReason } from "../protocol/frames.ts";
 import type { BallotStatus } from "../protocol/welcome.ts";
@@ -25,6 +26,7 @@ export type PageFailure =
   | "ended"
   | "revoked"
   | "dropped"
+  | "postal_closed"
   | "storage"
   | "unsupported"
   | "internal";
@@ -40,18 +42,21 @@ export interface OutcomeView {
   isUnchecked?: boolean;
 }
 
-/** A running cast with a proven deposit. If `mayBeSuperseded`, an earlier ballot may count. */
+/** A running cast with a proven deposit. `countedBallot` is the one that a receipt will name. */
 export interface DepositView {
   kind: "deposited";
-  mayBeSuperseded: boolean;
+  countedBallot: "own" | "other" | "either";
 }
+
+/** What the servers have shown of the ballots of a member who has no receipt. */
+export type MemberRecord = "unknown" | "none" | "deposit" | "final_deposit";
 
 export type SessionView =
   | { kind: "code"; defect?: CodeDefect | "refused" }
   | { kind: "loading" }
   | { kind: "ballot" }
   | ({ kind: "casting" } & CastProgress)
-  | { kind: "other_tab" }
+  | { kind: "other_tab"; hasChoice: boolean }
   | DepositView
   | { kind: "pending_deposit"; canVoteAgain: boolean }
   | OutcomeView
@@ -69,6 +74,19 @@ export interface SessionState {
   view: SessionView;
   member: Member | null;
   schedule: Schedule;
+  record: MemberRecord;
+}
+
+export function describeRecord(proof: DepositProof | null): MemberRecord {
+  if (!proof) return "none";
+  return proof.isFinal ? "final_deposit" : "deposit";
+}
+
+/** `isConfirmedCast` is false if the running cast is not the one that this tab confirmed. */
+export function describeDeposit(proof: DepositProof, isConfirmedCast: boolean): DepositView {
+  const isOwn = isConfirmedCast && proof.isOwn;
+  if (proof.isFinal) return { kind: "deposited", countedBallot: isOwn ? "own" : "other" };
+  return { kind: "deposited", countedBallot: isOwn && proof.isSoleBallot ? "own" : "either" };
 }
 
 export function describeReceipt(receipt: Receipt, details: ReceiptDetails): ReceiptView {

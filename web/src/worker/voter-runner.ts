@@ -13,10 +13,13 @@ import type { Receipt } from "../election/receipt.ts";
 import { decodeDeviceState } from "../protocol/device-state.ts";
 import { CAST_TIMEOUT_MS } from "../protocol/cast-clock.ts";
 import type { CastResult } from "../protocol/device-step.ts";
-import { describeResult, type SessionView } from "./views.ts";
+import { describeDeposit, describeResult, type SessionView } from "./views.ts";
 
 // A running tab has its outcome by then. With the last look-up, this stays under 5 minutes.
 const TAKEOVER_AGE_MS = CAST_TIMEOUT_MS + 6000;
+const RECEIPT_POLL_INTERVAL_MS = 15_000;
+// A running tab gets its receipt, and releases the lock, within this time of a look-up's.
+const RECEIPT_DELIVERY_MS = 3000;
 
 type Task = (options: CastOptions) => Promise<CastResult | null>;
 
@@ -51,9 +54,8 @@ export class VoterRunner {
     this.confirmedCastId = castId;
     this.#castDigests.set(castId, new Set());
     this.#wasSuperseded = false;
-    return this.#runTask(timeMs, (options) =>
-      this.client.cast(answers, options, { castId, timeMs }),
-    );
+    const task: Task = (options) => this.client.cast(answers, options, { castId, timeMs });
+    return this.#runTask(timeMs, task, { hasChoice: true });
   }
 
   /** Finishes what the stored state has begun. The wait for the lock counts from `startMs`. */
@@ -92,8 +94,14 @@ export class VoterRunner {
     await navigator.locks.request(this.storageKey, () => minimizeState(this.storageKey));
   }
 
-  async #runTask(startMs: number, task: Task): Promise<SessionView | null> {
+  async #runTask(
+    startMs: number,
+    task: Task,
+    { hasChoice = false } = {},
+  ): Promise<SessionView | null> {
+    const wait = { hasStarted: false, controller: new AbortController() };
     const runLocked = async (signal: AbortSignal) => {
+      wait.controller.abort();
       const store = new StateStore(this.storageKey);
       let data: Uint8Array | null = null;
       try {
@@ -112,10 +120,10 @@ export class VoterRunner {
         },
       });
     };
-    const wait = { hasStarted: false, controller: new AbortController() };
     const showWait = () => {
       wait.hasStarted = true;
-      this.showProgress({ kind: "other_tab" });
+      this.showProgress({ kind: "other_tab", hasChoice });
+      this.#takeOverCountedCast(wait.controller.signal).catch(console.error);
       this.#takeOverExpiredCast(wait.controller.signal).catch(console.error);
     };
     const noReceipt = { kind: "failure", reason: "no_receipt" } as const;
@@ -155,8 +163,22 @@ export class VoterRunner {
   #describeProgress(progress: CastProgress): SessionView {
     const { depositProof, castId } = this.client.device;
     if (!depositProof) return { kind: "casting", ...progress };
-    const isOtherCast = (this.confirmedCastId ?? castId) !== castId;
-    return { kind: "deposited", mayBeSuperseded: !depositProof.isSoleBallot || isOtherCast };
+    return describeDeposit(depositProof, (this.confirmedCastId ?? castId) === castId);
+  }
+
+  /** Takes the lock if its holder, which may be suspended, ignores the member's receipt. */
+  async #takeOverCountedCast(signal: AbortSignal): Promise<void> {
+    const { voterIndex } = this.client.device.credential;
+    // Two tabs must not take turns forever.
+    while (!signal.aborted && !this.#wasSuperseded) {
+      const receipt = await this.lookup
+        .fetchReceipt(voterIndex, RECEIPT_POLL_INTERVAL_MS)
+        .catch(() => null);
+      if (receipt) break;
+      await sleep(RECEIPT_POLL_INTERVAL_MS, signal);
+    }
+    await sleep(RECEIPT_DELIVERY_MS, signal);
+    if (!signal.aborted && !this.#wasSuperseded) this.lock.takeOver();
   }
 
   /** Takes the lock if its holder, which may be suspended, misses the deadline of its cast. */

@@ -121,7 +121,7 @@ test("a deposit survives a reload, a second tab and the clearing of the page", a
   ]);
 });
 
-test("a returning member learns what the deposit waits for, and that it may count instead", async () => {
+test("a returning member learns what the deposit waits for, and that it counts instead", async () => {
   const { link } = election.allocateVoter();
   const [firstPage, page] = await Promise.all([openDevice(browser), openDevice(browser)]);
   await depositChoice(firstPage, link);
@@ -129,13 +129,18 @@ test("a returning member learns what the deposit waits for, and that it may coun
   await page.goto(link);
   await waitForHeading(page, PENDING);
   await page.getByText("waiting for those of other members").waitFor();
+  await page.getByText("This ballot cannot be changed or replaced.").waitFor();
   await checkScreen(page, "pending-deposit");
 
   await clickButton(page, "Vote again");
+  const warning = page.getByText("A ballot that you cast now counts only if that one is lost.");
+  await warning.waitFor();
   await page.getByRole("radio").first().check();
   await clickButton(page, "Review my choice");
+  await waitForHeading(page, "Review your choice");
+  expect(await warning.count()).toBe(1);
   await clickButton(page, "Cast my ballot");
-  await page.getByText("An earlier ballot with this code may count instead.").waitFor();
+  await page.getByText("it counts instead of the one that you have just cast.").waitFor();
   await checkScreen(page, "earlier-deposit");
 });
 

@@ -187,6 +187,13 @@ test("a seated page makes a valid fallback from a new join", async () => {
   expect(deposit.public.join.ballot.sealedPad).not.toEqual(attempt?.join.ballot.sealedPad);
 });
 
+test.fails("L18: a page that is reloaded after its deal makes a fallback", async () => {
+  const device = new Device(manifest, credential, election);
+  device.load(getDeviceVector("seated request").state);
+  device.resume();
+  await requestDeposit(device);
+});
+
 test.each([
   [21, true],
   [22, false],

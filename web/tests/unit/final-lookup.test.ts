@@ -45,3 +45,18 @@ test("the final files yield the receipt that a server issues", async () => {
   );
   expect(status.receipt).toEqual(receipt);
 });
+
+test.for([
+  { postal_voters: [0], refusal: "postal" },
+  { postal_voters: [1], refusal: "wrong_code" },
+  { postal_voters: undefined, refusal: "wrong_code" },
+])("K748: a member without a key in the final files: %o", async ({ postal_voters, refusal }) => {
+  const voters = [{ public_key: "", ledger_index: null }];
+  const files: Record<string, unknown> = {
+    "final/certificate.json": CERTIFICATE,
+    "final/voters/0.json": { voters, proof: "", grants: [], postal_voters },
+  };
+  vi.stubGlobal("fetch", (url: string) => Response.json(files[url]));
+  const status = await fetchFinalStatus(manifest, "", { ...credential, voterIndex: 0 });
+  expect(status).toMatchObject({ period: "closed", refusal });
+});
