@@ -7,3 +7,4 @@
 | `test_site.py::test_invalid_translation_is_refused` | The unknown version is 7 instead of 6. | Translations now have version 6. |
 | `deposits.test.ts`: a returning member learns what the deposit waits for | Expects "counts instead" in place of "may count instead", and a warning before the choice. | K753: that deposit is exclusive. |
 | `test_site.py::test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english` | Reads `status.html` instead of `index.html`. | The voter page omits the messages of the status page and the certificate, to stay within its size. |
+| `pages.test.ts`: the choice is never stored; stalled storage | Lists the two new fields of the state, and reads the kind of deposit from the decoded Hello. | K705 and K709 added those fields, and one at the end of a Hello. |

@@ -2,6 +2,7 @@
 
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { decode } from "@msgpack/msgpack";
 import { base32crockford } from "@scure/base";
 import { describe, expect, onTestFinished, test } from "vitest";
 import { getItem } from "../../src/arrays.ts";
@@ -127,6 +128,8 @@ describe("voter page", () => {
       "deposit",
       "deposit_count",
       "is_exclusive",
+      "earlier_deposit",
+      "preceding_deposit_digest",
     ];
     expect(Object.keys(getItem(await readStoredStates(page), 0) as object)).toEqual(fieldNames);
     await election.castPythonBallots();
@@ -331,9 +334,9 @@ describe("voter page", () => {
   });
 
   test("stalled storage leads to a deposit, and no join for a cluster is sent", async () => {
-    const [page, frames] = [await openDevice(browser), [] as string[]];
+    const [page, frames] = [await openDevice(browser), [] as unknown[][]];
     page.on("websocket", (socket) =>
-      socket.on("framesent", ({ payload }) => frames.push(String(payload))),
+      socket.on("framesent", ({ payload }) => frames.push(decode(payload as Buffer) as unknown[])),
     );
     await reviewChoice(page, election.allocateVoter().link, 0);
     await getItem(page.workers(), 0).evaluate(
@@ -341,8 +344,8 @@ describe("voter page", () => {
     );
     await clickButton(page, "Cast my ballot");
     await waitForHeading(page, "Your ballot is deposited");
-    const hellos = frames.filter((frame) => frame.includes("hello"));
-    expect(hellos.filter((frame) => !frame.endsWith("exclusive"))).toEqual([]);
+    const hellos = frames.filter((frame) => frame[0] === "hello");
+    expect(hellos.filter((frame) => frame.at(-2) !== "exclusive")).toEqual([]);
   });
 
   test("blocked site data leaves open whether the member has a receipt", async () => {
