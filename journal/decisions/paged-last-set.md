@@ -53,3 +53,7 @@ The two states had 126 MiB before the opening, and no later entry raised that pe
 ## Limit
 
 A paged set whose deposits a recovery has dropped too cannot be restored, unlike a small one: no entry can list them.
+
+## On real processes
+
+The question for a machine with 32 cores: does a last set of up to 100,000 fallbacks depose a leader or exceed a server's memory, and do the reproductions count everyone with 1,000 and 3,000 members? Eight shared cores missed the scripts' closing times.
