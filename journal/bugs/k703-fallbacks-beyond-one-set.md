@@ -21,6 +21,6 @@ Cost: two new entries and two new drafts under manifest version 5. A backlog's l
 | --- | --- |
 | `tests/ledger/test_paged_set.py` | The rules, restorations, the officer's waiver, and the work of each entry. `test_last_set_counts_every_deposit` fails with the cap. |
 | `tests/audit/test_paged_sets.py`, `tests/independent/test_paged_record.py` | Pages and heads that all attesters forge. |
-| `tests/trustee/test_paged_sets.py` | The release, a dropped set, and forgeries against the trustees' key part. |
+| `tests/trustee/test_paged_sets.py`, `test_key_holder.py` | The release, a dropped set, and forgeries against the trustees' key part. |
 | `tests/simulation/test_paged_set.py` | Lost leaders, disks and evidence, and recoveries before and after the head. |
 | `tests/standing_model`, `tests/standing_mutants` | A mutant for each rule. |

@@ -4,13 +4,17 @@ import pytest
 
 from ruvera.election.manifest import encode_manifest
 from ruvera.serialization import encode
-from tests.audit.test_paged_sets import count_paged_set, count_parts_in_clusters, shift_commitment
 from tests.independent.ballot_checks import check_ballots
 from tests.independent.history import History
 from tests.independent.public_record import PublicRecord
 from tests.independent.selection_checks import check_selection
 from tests.independent.set_checks import check_sets
-from tests.ledger.test_paged_set import restore_during_voting
+from tests.support.paged_sets import (
+    count_paged_set,
+    count_parts_in_clusters,
+    restore_during_voting,
+    shift_commitment,
+)
 
 
 @pytest.fixture(autouse=True)

@@ -9,18 +9,22 @@ from msgspec.structs import replace
 
 from ruvera.crypto.group import BASE, IDENTITY, encode_points
 from ruvera.election.deposit_entries import (
-    MAX_CHECK_COUNT,
-    PagedSetRestored,
     SetOpened,
     SetRestored,
     compute_head_id,
 )
 from ruvera.election.entries import OfficerWaived, Rejection
-from ruvera.election.limits import MAX_DEPOSIT_BATCH_SIZE, RESERVE_SIZE, compute_max_subtotal_bytes
+from ruvera.election.limits import RESERVE_SIZE, compute_max_subtotal_bytes
 from ruvera.ledger.rules import judge_entry
 from ruvera.serialization import encode
-from tests.support.deposit_ledgers import DepositLedgerBuilder, open_deposit_ledger
+from tests.support.deposit_ledgers import DepositLedgerBuilder
 from tests.support.ledgers import attest_subtotal, get_state_fields
+from tests.support.paged_sets import (
+    create_ledger,
+    drop_paged_set,
+    freeze_deposits,
+    restore_during_voting,
+)
 
 QUORUM = range(4)
 MAX_SUBTOTAL_SIZE = 20
@@ -29,33 +33,6 @@ MAX_SUBTOTAL_SIZE = 20
 @pytest.fixture
 def small_subtotals(monkeypatch):
     monkeypatch.setattr("ruvera.election.limits.MAX_SET_SIZE", MAX_SUBTOTAL_SIZE)
-
-
-def split_batches(voters, size):
-    return [voters[start : start + size] for start in range(0, len(voters), size)]
-
-
-def create_ledger(exclusive_count, fallback_count, roll_size=3100):
-    """Return a ledger with checked deposits, of which the fallbacks are the oldest."""
-    ledger = open_deposit_ledger(roll_size)
-    voters = range(fallback_count + exclusive_count)
-    for kind, items in (
-        ("fallback", voters[:fallback_count]),
-        ("exclusive", voters[fallback_count:]),
-    ):
-        for batch in split_batches(items, MAX_DEPOSIT_BATCH_SIZE):
-            assert ledger.record_deposits(batch, kind == "exclusive").is_accepted
-        for batch in split_batches(items, MAX_CHECK_COUNT):
-            for trustee in ledger.trustees:
-                entry = ledger.create_checks(trustee, **{kind: batch})
-                assert ledger.append_entry(entry).is_accepted
-    return ledger
-
-
-def freeze_deposits(ledger):
-    ledger.end_grace()
-    assert ledger.append_entry(SetOpened(ledger.trustees)).is_accepted
-    return ledger
 
 
 @pytest.fixture
@@ -214,17 +191,6 @@ def test_version_4_has_no_pages(ledger):
     assert judge_entry(state, entry).rejection == Rejection.MALFORMED
 
 
-def drop_paged_set(ledger, kept_size):
-    """Return a recovered ledger of `kept_size` entries, and the dropped set's restoration."""
-    paged_set = ledger.state.deposits.paged_set
-    opening = encode(ledger.prove_entry(paged_set.opened_index))
-    head = tuple(item.number for item in paged_set.members.head)
-    recovered = DepositLedgerBuilder(ledger.election, ledger.log[:kept_size])
-    recovered.rng = ledger.rng
-    assert recovered.append_recovery(QUORUM).is_accepted
-    return recovered, PagedSetRestored(1, opening, paged_set.recovery_digest, head)
-
-
 def test_restored_set_has_the_same_id(ledger):
     ledger.prepare_pages()
     recovered, entry = drop_paged_set(ledger, ledger.state.deposits.paged_set.opened_index)
@@ -269,15 +235,6 @@ def test_restoration_excludes_later_deposits_unless_a_new_set_can_take_all(
     entry = recovered.sign_as_trustee(replace(entry, excluded=(62, 63)))
     assert get_rejection(recovered, entry) == ("set_too_small" if is_rechecked else None)
     assert len(recovered.state.deposits.pending) == (64 if is_rechecked else 2)
-
-
-def restore_during_voting():
-    ledger = create_ledger(RESERVE_SIZE, 50)
-    kept_size = len(ledger.log)
-    recovered, entry = drop_paged_set(freeze_deposits(ledger), kept_size)
-    recovered.resume_voting()
-    assert get_rejection(recovered, recovered.sign_as_trustee(entry)) is None
-    return recovered
 
 
 def test_members_of_a_set_that_is_restored_during_voting_cannot_change(small_subtotals):

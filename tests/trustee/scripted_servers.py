@@ -13,11 +13,14 @@ from ruvera.election.checkpoint import CheckpointStatus, hash_ledger_leaf
 from ruvera.election.limits import RESERVE_SIZE, compute_attester_count, compute_holder_count
 from ruvera.protocol.deposit import compute_deposit_digest
 from tests.support.deposit_ballots import create_test_deposit, create_void_entry
+from tests.support.deposit_ledgers import DepositLedgerBuilder
 from tests.support.ledgers import LedgerBuilder, open_ledger, sign_as_servers
 
 # The tests run trustee 0. The servers hold the keys of the others.
 OTHER_TRUSTEES = (1, 2, 3)
 VOIDING_TRUSTEE = 3
+SETTLE_S = 15
+BACKLOG_SIZE = 31
 
 
 class ScriptedServers:
@@ -150,3 +153,33 @@ class ScriptedServers:
         publics = [deposit.public for deposit in deposits]
         self.uploaded_digests |= {compute_deposit_digest(self.manifest.digest, p) for p in publics}
         return sorted(self.demanded_digests - self.uploaded_digests)
+
+
+def run_trustee(trustee, duration_s=SETTLE_S):
+    trustee.host.world.run_for(duration_s)
+
+
+def list_checks(servers):
+    pending = servers.ledger.state.deposits.pending
+    return [pending.get_check(item.number, 0) for item in pending.iterate_deposits()]
+
+
+def list_signed_sets(servers, entry_type):
+    return list(dict.fromkeys(entry.set_id for entry in servers.list_submissions(entry_type)))
+
+
+def record_backlog(servers):
+    deposits = servers.create_deposits(range(10))
+    deposits += servers.create_deposits(range(10, BACKLOG_SIZE), is_exclusive=False)
+    servers.record_summaries([servers.summarize_deposit(deposit) for deposit in deposits])
+    return deposits
+
+
+def freeze_backlog(servers):
+    """Return a builder on a copy of the ledger, which has opened the paged set."""
+    servers.ledger.end_grace()
+    builder = DepositLedgerBuilder(servers.election, servers.ledger.log)
+    builder.trustees = OTHER_TRUSTEES
+    builder.check_deposits()
+    assert builder.append_entry(deposit_entries.SetOpened(OTHER_TRUSTEES)).is_accepted
+    return builder

@@ -20,6 +20,7 @@ from ruvera.election.trustee_key_entries import (
 )
 from ruvera.errors import InputError
 from ruvera.protocol.evidence import decode_evidence
+from ruvera.serialization import encode
 from ruvera.trustee.key_holder import KeyEnvironment
 from ruvera.trustee.key_record import KeyRecordFile
 from ruvera.trustee.key_status import KeyStep
@@ -36,9 +37,10 @@ from tests.support.decisions import (
     create_request,
 )
 from tests.support.ledgers import add_statements, corrupt_key_share
+from tests.support.paged_sets import create_part_evidence
 from tests.support.records import create_evidence
 from tests.support.trustee_key import KeyLedgerBuilder, create_inline_runner, create_key_election
-from tests.trustee.scripted_servers import ScriptedServers
+from tests.trustee.scripted_servers import ScriptedServers, freeze_backlog, record_backlog
 
 SETTLE_S = 8
 CLOSES_AT_S = 1000
@@ -522,3 +524,22 @@ def test_roll_that_changed_after_the_start_stops_the_trustee(opened, tmp_path):
         opened.close_election()
     assert raised.group_contains(InputError, match=r"roll\.bin is damaged")
     assert not list_releases(opened.servers)
+
+
+@pytest.mark.parametrize("is_head", [False, True])
+def test_trustees_with_a_key_part_refuse_a_part_outside_its_set(opened, monkeypatch, is_head):
+    monkeypatch.setattr("ruvera.election.limits.MAX_SET_SIZE", 20)
+    servers = opened.servers
+    fork = opened.fork_servers(len(opened.ledger.log))
+    deposits, builder = record_backlog(fork), freeze_backlog(fork)
+    fields = (fork.election, builder.state.election_key)
+    paged_set = builder.state.deposits.paged_set
+    for index in range(paged_set.page_count):
+        subtotal, evidence = create_part_evidence(*fields, paged_set.build_page(index), deposits)
+        builder.append_entry(builder.attest_page(index, subtotal, evidence.completion))
+    if is_head:
+        subtotal, evidence = create_part_evidence(*fields, paged_set.head, deposits)
+    servers.commit_cluster(subtotal, encode(evidence))
+    opened.close_election()
+    assert opened.list_steps() == [KeyStep.REFUSED] * 4
+    assert "the ledger counts it in no set" in opened.trustees[0].describe_status()

@@ -13,43 +13,14 @@ from ruvera.election.deposit_entries import (
 )
 from ruvera.ledger.pending_deposits import Check
 from ruvera.runtime import Table
-from tests.simulation.harness.trustees import SimulatedTrustee
-from tests.simulation.harness.world import World
 from tests.support.deposit_ledgers import create_restoration
-from tests.support.elections import create_test_election
-from tests.trustee.scripted_servers import ScriptedServers
+from tests.trustee.scripted_servers import (
+    list_checks,
+    list_signed_sets,
+    run_trustee,
+)
 
 TEN_VOTERS = range(10)
-SETTLE_S = 15
-
-
-@pytest.fixture
-def servers():
-    return ScriptedServers(create_test_election(server_count=5, voter_count=80, trustee_count=4))
-
-
-@pytest.fixture
-def trustee(servers):
-    election = servers.election
-    trustee = SimulatedTrustee(
-        World(0, [], None), election.manifest, election.roll, election.trustee_identities[0]
-    )
-    trustee.network = servers
-    with trustee:
-        yield trustee
-
-
-def run_trustee(trustee, duration_s=SETTLE_S):
-    trustee.host.world.run_for(duration_s)
-
-
-def list_checks(servers):
-    pending = servers.ledger.state.deposits.pending
-    return [pending.get_check(item.number, 0) for item in pending.iterate_deposits()]
-
-
-def list_signed_sets(servers, entry_type):
-    return list(dict.fromkeys(entry.set_id for entry in servers.list_submissions(entry_type)))
 
 
 def restart_trustee(trustee):
