@@ -163,7 +163,8 @@ class DepositReplay:
         digests = b"".join(deposit.fields[3] for deposit in page)
         context = (self.record.manifest_digest, paged_set.recovery_digest)
         expected = [hash_fields("set-page", *context, digests), [i.voter_index for i in page]]
-        if subtotal[:2] != expected or page_index in paged_set.preparations:
+        page_ids = [fields[0][0] for fields in paged_set.preparations.values()]
+        if subtotal[:2] != expected or subtotal[0] in page_ids:
             self.report_violation(entry, "is not for an open page")
         paged_set.preparations[page_index] = entry.fields[1:]
 

@@ -106,6 +106,20 @@ def test_preparation_needs_the_deposits_of_its_page_and_attestations(ledger):
     assert get_rejection(ledger, entry) is None
 
 
+def test_two_pages_cannot_have_one_id(small_subtotals):
+    """K800: the second would replace the first, whose commitments no verifier would then check."""
+    ledger = create_ledger(10, 0)
+    summaries = ledger.create_summaries(range(10, 30), is_exclusive=False)
+    copies = [replace(item, voter_index=item.voter_index + 20) for item in summaries]
+    assert ledger.append_entry(ledger.attest_deposits(summaries + copies)).is_accepted
+    ledger.check_deposits()
+    first, second = map(freeze_deposits(ledger).create_preparation, range(2))
+    assert first.subtotal.cluster_id == second.subtotal.cluster_id
+    assert get_rejection(ledger, second) is None
+    assert get_rejection(ledger, first) == Rejection.DUPLICATE
+    assert ledger.state.deposits.paged_set.head is None
+
+
 def test_commitments_of_pages_may_cancel_out(ledger):
     for page_index, point in enumerate([BASE, IDENTITY - BASE, IDENTITY]):
         subtotal = ledger.create_preparation(page_index).subtotal

@@ -17,6 +17,10 @@ def judge_page_prepared(state: ElectionState, entry: PagePrepared) -> Verdict:
     paged_set = state.deposits.paged_set
     if paged_set is None or not paged_set.is_page_open(entry.page_index):
         return Verdict(Rejection.CLUSTER_NOT_OPEN)
+    # Attesters can record one digest twice. Verifiers would check only one of the two pages, and
+    # the head would open the commitments of both.
+    if entry.subtotal.cluster_id in paged_set.prepared_pages:
+        return Verdict(Rejection.DUPLICATE)
     return judge_part_subtotal(paged_set.build_page(entry.page_index), entry.due_entry)
 
 
