@@ -283,7 +283,7 @@ def test_motion_without_a_vote_is_not_said_to_pass_on_a_tie(record_path):
     page = render_with_rules(
         record_path, (0, 0, 0), Rules(motion_option=0, required_fraction=(1, 2))
     )
-    assert "did not pass" in page and "No vote was cast" in page and " tie" not in page
+    assert "did not pass" in page and "No vote was counted" in page and " tie" not in page
 
 
 def test_lost_evidence_is_certified_as_unverified_and_is_never_valid(record_path, tmp_path):

@@ -31,15 +31,17 @@ from ruvera.protocol.device import Device
 from ruvera.protocol.frames import Counted, DepositRequest
 from ruvera.simulator.local_cluster import LocalCluster
 from tests.client.commands import run_command
+from tests.client.mock_network import MockConnection
 from tests.end_to_end.deposits import deposit_exclusively
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
     create_open_ledger,
     create_receipt,
+    create_welcome,
     start_voters,
 )
-from tests.support.deposit_ballots import DepositGateways
+from tests.support.deposit_ballots import DepositGateways, create_test_deposit, record_test_deposits
 from tests.support.elections import HOST
 
 UNKNOWN_CODE = format_code(Credential(0, bytes(12)))
@@ -216,6 +218,22 @@ def test_vote_begins_before_the_review_of_given_answers(tmp_path, monkeypatch):
     monkeypatch.setattr(click, "prompt", abort_review)
     answers = ("--answer", "1=Yes", "--answer", "2=No")
     assert "Aborted" in run_command(tmp_path, "vote", "--code", UNKNOWN_CODE, *answers).stderr
+
+
+@pytest.mark.parametrize("is_exclusive", [True, False])
+def test_prompt_follows_the_notice_of_a_recorded_deposit(
+    ledger, tmp_path, monkeypatch, is_exclusive
+):
+    async def open_connection(_server):
+        return MockConnection([create_welcome(ledger, 20, deposit_entry=entry)], 0)
+
+    election, key = ledger.election, ledger.state.election_key
+    entry = record_test_deposits(ledger, create_test_deposit(election, key, 20, 0, is_exclusive))
+    monkeypatch.setitem(VoterClient.__init__.__kwdefaults__, "connector", open_connection)
+    monkeypatch.setattr("ruvera.cli.vote.STATUS_TIMEOUT_S", 60)
+    output = run_command(tmp_path, "vote", "--code", format_code(election.credentials[20])).stderr
+    notice = output.partition("Type your choice")[0]
+    assert "same choice" in notice and ("cannot be changed or replaced" in notice) == is_exclusive
 
 
 def test_receipt_file_is_checked_offline(ledger, tmp_path):
@@ -463,7 +481,7 @@ def test_interrupt_after_a_deposit_reports_no_receipt_and_the_vote_resumes(tmp_p
         for options, expected_text in (
             (["--choice", "option 1"], "Your ballot is deposited, and you may leave."),
             (["--resume"], "Your ballot is deposited, and you may leave."),
-            (["--choice", "option 0"], "An earlier ballot with this code may count instead"),
+            (["--choice", "option 0"], "cannot be replaced: it counts instead of the one that"),
         ):
             result = run_command(tmp_path, "vote", "--code", code, "--json", *options)
             output = json.loads(result.stdout)

@@ -6,14 +6,16 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from ruvera.api.responses import ErrorResponse, RollMembership
+from ruvera.api.responses import CANCELLED_CODE, ErrorResponse, RollMembership
 from ruvera.client.api import ApiClient
 from ruvera.client.state_store import open_file_store
 from ruvera.client.voter import VoterClient
 from ruvera.election.amendments import AmendmentKind
 from ruvera.election.credentials import format_code
-from ruvera.election.receipt import encode_receipt
+from ruvera.election.receipt import encode_receipt, verify_receipt
+from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.frames import Counted
+from ruvera.serialization import encode
 from tests.client.commands import run_command
 from tests.client.mock_network import MockConnection
 from tests.support.clusters import LocalVoter, create_receipt, create_welcome, grant_code
@@ -133,3 +135,41 @@ def test_record_without_a_result_does_not_vouch_for_an_unchecked_receipt(tmp_pat
     result = run_command(tmp_path, "receipt", tmp_path / "receipt.json", "--record", tmp_path)
     assert result.exit_code == 1 and "no faulty item" not in result.stderr
     assert ("missing result.json" if is_decrypted else "has no result") in result.stderr
+
+
+def store_cast(ledger, directory):
+    """Store an interrupted cast of voter 0, and return its state."""
+    voter = LocalVoter(ledger, 0)
+    voter.cast_ballot(0)
+    with open_file_store(directory / "election/config/ruvera", ledger.manifest, 0) as store:
+        store.save(voter.state)
+    return decode_device_state(voter.state), store
+
+
+@pytest.mark.parametrize("is_own_ballot", [True, False])
+async def test_receipt_names_the_last_cast_and_erases_its_choice(
+    ledger, responses, run_receipt, tmp_path, is_own_ballot
+):
+    state, store = store_cast(ledger, tmp_path)
+    receipt = write_receipt(ledger, tmp_path / "receipt.json")
+    if is_own_ballot:
+        state.cast_digests += (verify_receipt(ledger.manifest, receipt).commitment_digest,)
+        with open_file_store(store.path.parents[1], ledger.manifest, 0) as open_store:
+            open_store.save(encode(state))
+    responses.append((409, ErrorResponse("not_available", "")))
+    for _ in range(2):
+        responses.append((200, receipt))
+        output = (await run_receipt("--voter", 0)).stdout
+        assert ("Your ballot is saved" in output) == is_own_ballot != ("does not count" in output)
+        state = decode_device_state(store.load())
+        assert not state.encrypted_choice and state.attempt is None
+
+
+@pytest.mark.parametrize("code", ["not_available", CANCELLED_CODE])
+async def test_choice_without_a_receipt_is_erased_only_after_the_election(
+    ledger, responses, run_receipt, tmp_path, code
+):
+    _, store = store_cast(ledger, tmp_path)
+    responses += [(409, ErrorResponse(code, ""))] * 2
+    assert (await run_receipt("--voter", 0)).exit_code == 1
+    assert bool(decode_device_state(store.load()).encrypted_choice) == (code != CANCELLED_CODE)

@@ -97,7 +97,7 @@ def test_members_are_not_called_votes():
 
 def test_motion_without_a_vote_is_not_a_tie():
     outcome = decide_motion((0, 0, 0), tie="pass")
-    assert outcome.summary == "The motion was rejected: no vote was cast for or against it."
+    assert outcome.summary == "The motion was rejected: no vote was counted for or against it."
 
 
 def test_quorum_follows_the_electorate_and_includes_blank_ballots():

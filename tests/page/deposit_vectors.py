@@ -69,7 +69,6 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
     recorder.add_valid("one proof after a restart", proof)
     recorder.add_valid("two proofs after a restart", proof, proof)
     recorder.add_valid("two proofs after another choice", proof, proof, choice=1)
-    recorder.add_valid("request after proofs of another choice", proof, proof, EXCLUSIVE, choice=1)
     recorder.add_valid("request after two proofs", proof, proof, EXCLUSIVE)
     recorder.add_valid("one proof after a withdrawal", proof, proof, EXCLUSIVE, proof)
     recorder.add_invalid("proof at another index", frames.Deposited(replace(proof.entry, index=0)))

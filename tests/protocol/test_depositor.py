@@ -277,7 +277,8 @@ def test_proof_of_an_earlier_deposit_erases_the_new_choice(ledger, voter, frame_
         assert decode_device_state(voter.state).encrypted_choice
         voter.apply_step(deliver_from(device, name, frame))
     state = decode_device_state(voter.state)
-    assert device.deposit_proof and state.encrypted_choice == state.attempt.encrypted_secrets == b""
+    assert "cannot be replaced: it counts instead" in device.deposit_proof.message
+    assert state.encrypted_choice == state.attempt.encrypted_secrets == b""
     # A recovery drops the earlier deposit, and the new choice can still be counted.
     deposit = voter.deliver_frame(EXCLUSIVE)
     voter_key = ledger.election.roll.get_public_key(0)

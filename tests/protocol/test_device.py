@@ -96,6 +96,14 @@ def test_receipt_erases_the_choice_and_answers_a_resumption(cluster):
         assert (deliver_receipt(voter), voter.result.receipt) == (Outcome.ALREADY_VOTED, receipt)
 
 
+def test_receipt_after_the_end_of_its_cast_is_that_of_the_last_choice(cluster):
+    voter = cluster.members[2]
+    cluster.assemble_subtotal()
+    cluster.commit_subtotal()
+    voter.apply_step(voter.load_device().end_cast())
+    assert deliver_receipt(voter) is Outcome.RECEIPT
+
+
 def test_second_device_and_changed_choice_get_already_voted(cluster, ledger):
     [second_device] = start_voters(ledger, [0])
     cluster.members[2].cast_ballot(0)

@@ -14,13 +14,16 @@ class CancellationCertificate(msgspec.Struct, frozen=True, kw_only=True):
     """The `certificate.json` of a cancelled election, which has no `result`.
 
     The operators of `server_names` approved. `ledger_size` and `ledger_root` end at the entry that
-    cancels the election.
+    cancels the election. `opens_at_s` and `closes_at_s` are the scheduled period, in Unix seconds.
     """
 
     version: int = CERTIFICATE_VERSION
     manifest_digest: str
     organization: str
+    time_zone: str
     questions: tuple[Question, ...]
+    opens_at_s: float
+    closes_at_s: float
     cancellation_reason: str
     server_names: list[str]
     server_count: int
@@ -54,7 +57,10 @@ def build_cancellation_certificate(replay: LedgerReplay) -> CancellationCertific
     return CancellationCertificate(
         manifest_digest=manifest.digest.hex(),
         organization=manifest.organization,
+        time_zone=manifest.time_zone,
         questions=manifest.questions,
+        opens_at_s=manifest.opens_at_s,
+        closes_at_s=state.amendments.closes_at_s,
         cancellation_reason=state.cancellation_reason,
         server_names=[manifest.servers[index].name for index in sorted(state.decisions.approvers)],
         server_count=manifest.server_count,

@@ -106,13 +106,13 @@ def certify_result(
                 )
             )
         except CancelledElectionError as error:
-            questions, organization = (
-                error.certificate.questions,
-                organization or error.certificate.organization,
+            cancellation = replace(
+                error.certificate,
+                organization=organization or error.certificate.organization,
+                time_zone=time_zone or error.certificate.time_zone,
             )
-            write_files = partial(
-                write_cancellation, replace(error.certificate, organization=organization)
-            )
+            questions = cancellation.questions
+            write_files = partial(write_cancellation, cancellation)
             print_verdict = partial(print_cancellation, error)
         else:
             certificate = replace(

@@ -10,8 +10,9 @@ from typing import cast
 import click
 
 from ruvera.api.officer_responses import VotedFlag
+from ruvera.api.responses import CANCELLED_CODE
 from ruvera.archive.receipt import load_device_receipt
-from ruvera.cli.api_query import server_option
+from ruvera.cli.api_query import query_api, server_option
 from ruvera.cli.client_support import (
     code_option,
     get_election_directory,
@@ -34,6 +35,7 @@ from ruvera.cli.ledger_source import (
 )
 from ruvera.client.api import ApiError, UnreachableError
 from ruvera.client.rollback import commit_report
+from ruvera.client.stored_cast import erase_stored_cast, read_device_state
 from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S
 from ruvera.election.checkpoint import CheckpointStatus
 from ruvera.election.credentials import Credential, parse_code
@@ -42,6 +44,7 @@ from ruvera.election.manifest import MAX_ROLL_SIZE, Manifest
 from ruvera.election.receipt import Receipt, encode_receipt
 from ruvera.election.roll import ROLL_FILE, verify_membership
 from ruvera.errors import InputError, RuveraError, VerificationError
+from ruvera.protocol.device_state import DeviceState
 
 _UNKNOWN_CODE_MESSAGE = "this voting code is not on the roll of this election"
 _DROP_CAUSES = {
@@ -112,6 +115,7 @@ def show_receipt(
 
     A file is verified offline. The servers, if they answer, or --record then say whether its ballot
     is in the count. With both a file and a voter or code, the file must be that voter's receipt.
+    If this device has cast a ballot, the command says whether that is the one that counts.
     For an election of release 0.5.0 or earlier, the receipt that `ruvera vote` has stored in
     --state replaces the servers'.
     """
@@ -129,6 +133,11 @@ def show_receipt(
     )
     if is_archived(manifest) and not (receipt or record_path) and voter_index is not None:
         receipt = cast(Receipt | None, load_device_receipt(state_directory, manifest, voter_index))
+    state, owner_index = None, voter_index if receipt is None else receipt.voter_index
+    if owner_index is not None and not is_archived(manifest):
+        state = read_device_state(state_directory, manifest, owner_index)
+    if state and state.encrypted_choice and (record_path or _has_ended(manifest, server_index)):
+        erase_stored_cast(state_directory, manifest, state.voter_index)
     try:
         if receipt is not None:
             source_name = "ledger" if record_path is None else "record"
@@ -150,6 +159,7 @@ def show_receipt(
         if receipt is None:
             raise
         _report_offline_check(manifest, credential, is_on_local_roll, error)
+        state = None  # The receipt's ballot may no longer be in the count.
     if receipt is None:
         raise RuveraError(f"no receipt: the ledger has no saved ballot of voter {voter_index}")
     summary = summarize_receipt(manifest, receipt)
@@ -158,8 +168,29 @@ def show_receipt(
     else:
         print_line("The receipt is valid: a majority of the servers has stored this ballot.")
         print_receipt(summary)
+    if state is not None:
+        _report_latest_cast(state, summary, use_json)
+        erase_stored_cast(state_directory, manifest, state.voter_index)
     if output_path is not None:
         save_receipt(receipt, output_path)
+
+
+def _has_ended(manifest: Manifest, server_index: int | None) -> bool:
+    """Return whether the servers confirm a result or a cancellation."""
+    try:
+        query_api(manifest, server_index, lambda api: api.get_result_response())
+    except RuveraError as error:
+        return isinstance(error, ApiError) and error.code == CANCELLED_CODE
+    return True
+
+
+def _report_latest_cast(state: DeviceState, summary: ReceiptSummary, use_json: bool) -> None:
+    """Say whether the counted ballot of `summary` has this device's latest choice, if it cast."""
+    if bytes.fromhex(summary.commitment) in state.cast_digests:
+        print_line("Your ballot is saved: it is the one that this device cast last.", err=use_json)
+    elif state.commitment_digests:
+        message = "It is not the ballot that this device cast last, which does not count."
+        print_line(message, err=use_json)
 
 
 def _report_deposit(voter_index: int, flag: VotedFlag, *, is_count_final: bool) -> None:

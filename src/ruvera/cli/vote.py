@@ -42,6 +42,8 @@ from ruvera.protocol.device_step import Stage
 from ruvera.protocol.outcome import CastResult, Outcome, build_result
 from ruvera.text.time_format import format_time
 
+# As on the voter page, the ballot appears after this time although no server has answered.
+STATUS_TIMEOUT_S = 4.0
 EXIT_CODES = {
     Outcome.RECEIPT: 0,
     Outcome.ALREADY_VOTED: 0,
@@ -59,7 +61,19 @@ _DEALT_BALLOT_NOTICE = (
 )
 _DEPOSIT_NOTICE = (
     "This device has sent an earlier ballot as a deposit. It may still be counted, and you will "
-    "then get its receipt instead of one for the choice that you type now."
+    "then get its receipt instead of one for the choice that you type now. Make the same choice."
+)
+_PROVEN_DEPOSIT_NOTICE = (
+    "A ballot is deposited with this code, and may count instead of a new one. Make the same "
+    "choice as before."
+)
+_FINAL_DEPOSIT_NOTICE = (
+    "A ballot is deposited with this code, and cannot be changed or replaced. A ballot that you "
+    "cast now counts only if that one is lost, so make the same choice as before."
+)
+_SAVED_BALLOT_NOTICE = (
+    "A ballot with this code is saved, and cannot be changed or replaced. You will get its "
+    "receipt, whatever you choose now."
 )
 _WITHDRAWAL_NOTICE = "Do not leave yet: a server no longer confirms the deposit, which may be lost."
 _RECEIPT_COMMAND_NOTICE = " `ruvera receipt` fetches the receipt, on any device."
@@ -131,11 +145,17 @@ def cast_vote(
             raise InputError(f"{store.path}: {error}") from error
         with _start_event_loop(client) as loop:
             answers = None
-            # A stored choice may be one that a failed write did not replace, so none is cast as is.
-            if given_answers or not resume or client.device.has_stored_choice:
-                if needs_prompt(manifest.questions, given_answers):
+
+            def needs_answers() -> bool:
+                """A failed write may have kept an older choice, so none is cast as it is stored."""
+                return bool(given_answers) or not resume or client.device.has_stored_choice
+
+            is_prompted = needs_answers() and needs_prompt(manifest.questions, given_answers)
+            if is_prompted:
+                asyncio.run_coroutine_threadsafe(_open_ballot(client), loop).result()
+            if needs_answers():  # A receipt in the status ends a stored cast.
+                if is_prompted:
                     _announce_earlier_ballot(client)
-                    asyncio.run_coroutine_threadsafe(client.open(), loop)
                 with redirect_stderr(prompt_stream):
                     answers = complete_answers(manifest.questions, language, given_answers)
             try:
@@ -148,7 +168,9 @@ def cast_vote(
     receipt = client.device.stored_receipt if is_unconfirmed else result.receipt
     if is_unconfirmed and receipt is not None and client.device.is_receipt_omitted:
         with suppress(UnreachableError):
-            result = _check_stored_receipt(manifest, credential, receipt)
+            result = _check_stored_receipt(
+                manifest, credential, receipt, client.device.cast_digests
+            )
             receipt = result.receipt
     try:
         _print_result(manifest, result, (client.device.status or manifest).closes_at_s, use_json)
@@ -172,8 +194,19 @@ def _try_save_receipt(receipt: Receipt, output_path: Path) -> None:
         )
 
 
+async def _open_ballot(client: VoterClient) -> None:
+    """Record the beginning, and wait up to STATUS_TIMEOUT_S to learn of an earlier ballot."""
+    with suppress(TimeoutError, RuveraError):  # The cast reports a lasting error.
+        await asyncio.wait_for(client.wait_for_status(), STATUS_TIMEOUT_S)
+
+
 def _announce_earlier_ballot(client: VoterClient) -> None:
-    if client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
+    status, proof = client.device.status, client.device.deposit_proof
+    if status is not None and status.receipt is not None:
+        print_line(_SAVED_BALLOT_NOTICE, err=True)
+    elif proof is not None:
+        print_line(_FINAL_DEPOSIT_NOTICE if proof.is_final else _PROVEN_DEPOSIT_NOTICE, err=True)
+    elif client.device.stage in (Stage.DEALT, Stage.CONFIRMED, Stage.RELEASED):
         print_line(_DEALT_BALLOT_NOTICE, err=True)
     elif client.device.has_sent_deposit and client.device.stage is not Stage.SAVED:
         print_line(_DEPOSIT_NOTICE, err=True)
@@ -194,16 +227,17 @@ def _explain_failure(error: KeyboardInterrupt | RuveraError) -> RuveraError:
 
 
 def _check_stored_receipt(
-    manifest: Manifest, credential: Credential, receipt: Receipt
+    manifest: Manifest, credential: Credential, receipt: Receipt, cast_digests: tuple[bytes, ...]
 ) -> CastResult:
-    summarize_receipt(manifest, receipt)  # A damaged receipt is not a dropped one.
+    summary = summarize_receipt(manifest, receipt)  # A damaged receipt is not a dropped one.
     try:
         check_receipt_is_counted(
             manifest, open_ledger_source(manifest), "ledger", receipt, credential
         )
     except VerificationError:
         return build_result("dropped_receipt")
-    return build_result("already_voted", receipt)
+    is_latest_choice = bytes.fromhex(summary.commitment) in cast_digests
+    return build_result("saved" if is_latest_choice else "already_voted", receipt)
 
 
 @contextmanager

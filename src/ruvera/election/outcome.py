@@ -77,13 +77,14 @@ def decide_question(
 ) -> QuestionResult:
     """Return the result of `question`, whose options have `counts` on `ballot_count` ballots.
 
-    With `has_version_4_rules`, `none_option` competes for every seat, and so can be tied.
+    With `has_version_4_rules`, `none_option` competes for every seat, and so can be tied. The
+    summary then also has the wording that the records of those elections store.
     """
     verify_counts(question, counts, ballot_count)
     rules = question.rules
     base_count = _count_base(question, counts, ballot_count, member_count)
     if rules.is_motion:
-        figure, outcome = _decide_motion(question, counts, base_count)
+        figure, outcome = _decide_motion(question, counts, base_count, has_version_4_rules)
     else:
         figure, outcome = _decide_choice(question, counts, base_count, has_version_4_rules)
     quorum = rules.compute_quorum(member_count)
@@ -134,14 +135,15 @@ def _count_base(
 
 
 def _decide_motion(
-    question: Question, counts: Sequence[int], base_count: int
+    question: Question, counts: Sequence[int], base_count: int, has_version_4_rules: bool
 ) -> tuple[DecidingFigure, ElectionOutcome]:
     rules, option = question.rules, question.rules.motion_option or 0
     is_tie = rules.has_tie_rule and 0 < 2 * counts[option] == base_count
     required_count = rules.compute_required_count(base_count)
     figure = DecidingFigure((option,), counts[option], base_count, is_tie, required_count)
     if base_count == 0:
-        details = "no vote was cast for or against it."
+        # Members may have deposited ballots that no set has counted.
+        details = f"no vote was {'cast' if has_version_4_rules else 'counted'} for or against it."
     elif is_tie:
         details = f"{_describe_figure(question, figure)} (decided by the tie rule)."
     else:

@@ -10,6 +10,7 @@ from ruvera.audit.cancellation import CancellationCertificate
 from ruvera.election.files import encode_json_document
 from ruvera.page.certificate_files import list_pages
 from ruvera.page.translation import Translation, format_message
+from ruvera.text.time_format import format_time, load_time_zone
 
 
 def write_cancellation(
@@ -29,11 +30,17 @@ def _render_page(
         return format_message(translation, key, {name: str(item) for name, item in values.items()})
 
     is_machine_translated = translation.is_machine_translated
+    time_zone = load_time_zone(certificate.time_zone)
     plain_fields = {
         "language": translation.language,
         "direction": translation.direction,
         "organization": certificate.organization,
         "title": translate("cancellation.title"),
+        "period": translate(
+            "cancellation.period",
+            start=format_time(certificate.opens_at_s, time_zone),
+            end=format_time(certificate.closes_at_s, time_zone),
+        ),
         "effect": translate("cancellation.text"),
         "reason_label": translate("cancellation.reason"),
         "reason": certificate.cancellation_reason,

@@ -9,6 +9,7 @@ from string import Template
 from ruvera.audit.certificate import ResultCertificate
 from ruvera.election.files import encode_json_document
 from ruvera.election.outcome import QuestionResult
+from ruvera.election.paper import PaperStatus
 from ruvera.election.percentages import compute_vote_percentages
 from ruvera.election.question import Question
 from ruvera.election.rule_text import format_question_prefix
@@ -73,13 +74,19 @@ def _render_page(text: CertificateText, navigation: str) -> str:
                 f'<p class="full-question" dir="auto">{escape(full_text)}</p>'
             )
     fingerprints = [(label, [value]) for label, value in text.describe_fingerprints()]
+    is_paper_omitted = certificate.paper is not None and certificate.paper.status in (
+        PaperStatus.TOO_FEW,
+        PaperStatus.WAIVED,
+    )
+    is_complete = not (certificate.uncounted_deposits or is_paper_omitted)
+    turnout_key = "turnout.count" if is_complete else "turnout.counted"
     plain_fields = {name: text.translate(key) for name, key in _LABEL_KEYS.items()} | {
         "language": text.translation.language,
         "direction": text.translation.direction,
         "organization": certificate.organization,
         "first_heading": headings[0] + (" …" if len(headings) > 1 else ""),
         "turnout": text.translate(
-            "turnout.count", count=result.ballot_count, total=result.member_count
+            turnout_key, count=result.ballot_count, total=result.member_count
         ),
         "method": text.translate("certificate.method", count=certificate.server_count),
         "manifest_digest": result.manifest_digest,

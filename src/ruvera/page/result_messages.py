@@ -29,7 +29,7 @@ def list_figure_messages(
     if outcome.decision is Decision.NO_QUORUM:
         return [("turnout.quorum_missing", {"quorum": result.quorum_ballot_count})]
     if figure.vote_count == 0 or not (rules.is_motion or figure.count):
-        return [("result.no_votes", {})]
+        return [("result.no_counted_votes", {})]
     messages: list[Message] = []
     if rules.seats == 1:
         values = {"count": figure.count, "total": figure.vote_count}

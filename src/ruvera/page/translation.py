@@ -43,6 +43,7 @@ _RETIRED_KEYS = {
     "failure.unreachable.title",
     "owner.confirm",
     "owner.text",
+    "result.no_votes",
     "result.percentages",
     "result.rule.absolute",
     "result.rule.fraction",

@@ -50,16 +50,19 @@ class DepositProof:
 
     `is_sole_ballot` is false if an earlier ballot with this code may count instead of this cast's.
     `cast_duration_s` is the time from the cast until the device verified the proof.
+    `is_own` is true for this cast's deposit, and `is_final` for one that nothing can replace.
     """
 
     digest: bytes
     is_sole_ballot: bool
     cast_duration_s: float
+    is_own: bool
+    is_final: bool
 
     @property
     def message(self) -> str:
         """What the member is told."""
-        return build_deposit_message(self.is_sole_ballot)
+        return build_deposit_message(self.is_sole_ballot, self.is_final and not self.is_own)
 
 
 class Depositor:
@@ -195,7 +198,10 @@ class Depositor:
         if not is_new and not self._claims.confirm_proof(proven.digest, server_name):
             return False
         is_sole_ballot = is_own and not self._has_other_ballot(proven)
-        self.proof = DepositProof(proven.digest, is_sole_ballot, self._clock.get_cast_duration_s())
+        duration_s = self._clock.get_cast_duration_s()
+        self.proof = DepositProof(
+            proven.digest, is_sole_ballot, duration_s, is_own, proven.is_final
+        )
         return True
 
     def withdraw_denied_proof(self, frame: frames.ServerFrame) -> None:

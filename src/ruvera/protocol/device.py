@@ -127,6 +127,11 @@ class Device:
         return self._state.commitment_digests
 
     @property
+    def cast_digests(self) -> tuple[bytes, ...]:
+        """Those of `commitment_digests` that were made for the latest choice."""
+        return self._state.cast_digests
+
+    @property
     def stage(self) -> Stage:
         """How far the current attempt has come."""
         attempt = self._state.attempt
@@ -161,7 +166,9 @@ class Device:
     @property
     def has_failed_cast(self) -> bool:
         """Whether an earlier cast sent a join and ended without a receipt."""
-        return len(self._state.commitment_digests) > len(self._state.cast_digests)
+        state = self._state
+        has_failed = state.cast_at_s is None and state.receipt is None
+        return len(state.commitment_digests) > (0 if has_failed else len(state.cast_digests))
 
     @property
     def can_build_hello(self) -> bool:
@@ -211,6 +218,7 @@ class Device:
         if state.receipt is not None and self._clock.is_recent(self._tracker.receipt_at_s):
             if choice is not None:
                 state.erase_cast()
+                state.cast_digests = ()
             reason = "saved" if state.cast_digests else "already_voted"
             return Step(encode(state), result=build_result(reason, state.receipt))
         has_unfinished_cast = state.attempt is not None or bool(state.encrypted_choice)
@@ -222,7 +230,7 @@ class Device:
         state.archive_receipt()
         if slots is not None and slots != self._decrypt_choice():
             state.erase_cast()
-            state.encrypted_choice = self._cipher.encrypt(slots)
+            state.encrypted_choice, state.cast_digests = self._cipher.encrypt(slots), ()
         self._clock.start_cast(is_resumed=choice is None)
         self._tracker.is_casting = True
         # Only a Welcome can show whether a voter who began after the closing time is too late.

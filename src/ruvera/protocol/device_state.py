@@ -55,9 +55,9 @@ class DeviceState(Struct):
     """The stored state of one voter on one device. Times are Unix seconds on the device's clock.
 
     `began_at_s` is when the voter first opened the ballot, and `began_in_time` whether a Welcome
-    has allowed a cast. `cast_at_s`, `encrypted_choice` and `cast_digests`, which names the
-    commitments made for the choice, exist only during a cast. The choice has one byte for each
-    slot, so that its length reveals nothing.
+    has allowed a cast. `cast_at_s` and `encrypted_choice` exist only during a cast. The choice has
+    one byte for each slot, so that its length reveals nothing. `cast_digests` names the commitments
+    made for the latest choice, and outlasts the cast, since its receipt may come days later.
     `earlier_receipt` is from before the latest cast, and a recovery may have dropped its ballot.
     `receipt_code_digest` names the code that obtained the latest receipt.
     `deposit` is that of the current cast, and `deposit_count` counts those of all casts. A device
@@ -100,7 +100,7 @@ class DeviceState(Struct):
 
         The ledger never replaces a deposit, so the oldest one that it may have is kept.
         """
-        self.cast_at_s, self.encrypted_choice, self.cast_digests = None, b"", ()
+        self.cast_at_s, self.encrypted_choice = None, b""
         self.deposit, self.earlier_deposit = None, self.earlier_deposit or self.deposit
         if self.attempt is not None and self.attempt.seat is None:
             self.attempt = None

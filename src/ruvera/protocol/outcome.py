@@ -39,7 +39,8 @@ _RESULTS = {
     "deposited": (
         Outcome.VOTE_AGAIN,
         "A ballot with this code is deposited. It is saved once it has a receipt, and none has "
-        "arrived yet. Vote again to get it; you cannot be counted twice.",
+        "arrived yet. Vote again with the same choice, unless voting has closed. That guards "
+        "against the ballot's loss, and you cannot be counted twice.",
     ),
     "unconfirmed_receipt": (
         Outcome.VOTE_AGAIN,
@@ -89,16 +90,22 @@ def build_result(reason: str, receipt: Receipt | None = None) -> CastResult:
     return CastResult(outcome, reason, message, receipt)
 
 
-def build_deposit_message(is_sole_ballot: bool) -> str:
+def build_deposit_message(is_sole_ballot: bool, is_superseded: bool) -> str:
     """Return what a member is told once a deposit is proven, while the cast continues."""
-    introduction = (
-        "Your ballot is deposited, and you may leave. It is"
-        if is_sole_ballot
-        else "You may leave. An earlier ballot with this code may count instead; the receipt tells "
-        "which. A ballot is"
-    )
+    if is_sole_ballot:
+        introduction = "Your ballot is deposited, and you may leave. It is"
+    elif is_superseded:
+        introduction = (
+            "You may leave. An earlier ballot with this code is deposited, and cannot be replaced: "
+            "it counts instead of the one that you have just cast. It is"
+        )
+    else:
+        introduction = (
+            "You may leave. An earlier ballot with this code may count instead; the receipt tells "
+            "which. A ballot is"
+        )
     return (
-        f"{introduction} saved once it has a receipt. If you have none in five minutes, "
-        "vote again. You cannot be counted twice. While few members vote, a receipt can take "
-        "until after the close."
+        f"{introduction} saved once it has a receipt. If you have none in five minutes, vote again "
+        "with the same choice, unless voting has closed. You cannot be counted twice. While few "
+        "members vote, a receipt can take until after the close."
     )

@@ -40,6 +40,8 @@ const Deposits = z.object({
   waiting_count: Index,
   needs_more_ballots: z.boolean(),
   awaited_trustees: z.array(z.string()),
+  uncounted_count: z.optional(Index),
+  is_abandoned: z.optional(z.boolean()),
 });
 export type Deposits = z.output<typeof Deposits>;
 
@@ -90,8 +92,9 @@ const QuestionResult = z.object({
 export type QuestionResult = z.output<typeof QuestionResult>;
 
 export const Result = z.object({
-  // The certificate lists the rollbacks beside its result.
+  // The certificate has the rollbacks, the uncounted deposits and `paper` beside its result.
   rollback_count: z.optional(Index),
+  uncounted_deposit_count: z.optional(Index),
   paper: z.nullish(Paper),
   ballot_count: z.optional(Index),
   manifest_digest: z.string(),
@@ -104,6 +107,7 @@ export const Certificate = z.extend(Conduct, {
   result: Result,
   recoveries: z.array(z.unknown()),
   rollbacks: z.array(z.unknown()),
+  uncounted_deposits: z._default(z.array(z.unknown()), []),
 });
 export type Certificate = z.output<typeof Certificate>;
 

@@ -1,14 +1,32 @@
 import type { Deposits } from "../client/api-types.ts";
+import { Notice } from "../ui/layout.tsx";
 import { translate } from "../ui/translation.ts";
 
-export function DepositsCard({ deposits }: { deposits: Deposits }) {
-  if (deposits.waiting_count === 0) return null;
+/** With `isFinal`, no further deposit can be counted. */
+export function DepositsCard({ deposits, isFinal }: { deposits: Deposits; isFinal: boolean }) {
+  const count = isFinal ? deposits.uncounted_count : deposits.waiting_count;
+  if (!count) return null;
   return (
     <section class="card">
       <h2>{translate("deposits.title")}</h2>
-      <p>{translate("deposits.count", { count: deposits.waiting_count })}</p>
-      <DepositBlockers deposits={deposits} />
+      {isFinal ? (
+        <UncountedDeposits count={count} />
+      ) : (
+        <>
+          <p>{translate("deposits.count", { count })}</p>
+          <DepositBlockers deposits={deposits} />
+        </>
+      )}
     </section>
+  );
+}
+
+export function UncountedDeposits({ count }: { count: number | undefined }) {
+  if (!count) return null;
+  return (
+    <Notice tone="warning" icon="warning">
+      {translate("deposits.uncounted", { count })}
+    </Notice>
   );
 }
 

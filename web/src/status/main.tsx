@@ -7,14 +7,28 @@ import { DepositsCard } from "./deposits-card.tsx";
 import { PaperCard } from "./paper-card.tsx";
 import { ResultCard } from "./result-card.tsx";
 import { ServersCard } from "./servers-card.tsx";
-import { fetchFullSnapshot, getElectionState, type Snapshot } from "./snapshot.ts";
+import {
+  fetchFullSnapshot,
+  getElectionState,
+  hasNewRollback,
+  isOnlineTotalFinal,
+  type Snapshot,
+} from "./snapshot.ts";
 import { StateCard } from "./state-card.tsx";
 import { TurnoutCard } from "./turnout-card.tsx";
 import { type SnapshotSource, useSnapshot } from "./use-snapshot.ts";
 
+let resultSnapshot: Snapshot | undefined;
+
+/** A result stays on the page, but a rollback can still be reported until the final files exist. */
 const SOURCE: SnapshotSource = {
-  fetchLive: fetchFullSnapshot,
-  isFinal: ({ result }) => result !== null,
+  async fetchLive(onProvisional) {
+    if (resultSnapshot && !(await hasNewRollback(resultSnapshot))) return resultSnapshot;
+    const snapshot = await fetchFullSnapshot(onProvisional);
+    if (typeof snapshot !== "string" && snapshot.result) resultSnapshot = snapshot;
+    return resultSnapshot ?? snapshot;
+  },
+  isFinal: () => false,
 };
 
 function StatusApp() {
@@ -32,14 +46,18 @@ function StatusApp() {
 
 function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) {
   const { live, conduct, recoveryCount, rollbackCount, turnout, result } = snapshot;
+  const [paper, deposits] = [result?.paper ?? conduct.paper, live?.status.deposits];
+  const isPaperOmitted = paper?.status === "too_few" || paper?.status === "waived";
+  const uncountedCount = result ? result.uncounted_deposit_count : deposits?.uncounted_count;
   return (
     <>
       {result && <ResultCard result={result} server={live?.server} />}
-      <PaperCard paper={result?.paper ?? conduct.paper} totalCount={result?.ballot_count} />
+      <PaperCard paper={paper} totalCount={result?.ballot_count} />
       {turnout && (
         <TurnoutCard
           turnout={turnout}
           count={result?.ballot_count ?? turnout.ballot_count}
+          isComplete={!uncountedCount && !isPaperOmitted}
           memberCount={result?.member_count ?? live?.status.electorate_size ?? manifest.rollSize}
           endS={
             conduct.grace_ended_at_s ??
@@ -47,7 +65,9 @@ function Cards({ snapshot, isStale }: { snapshot: Snapshot; isStale: boolean }) 
           }
         />
       )}
-      {live?.status.deposits && !result && <DepositsCard deposits={live.status.deposits} />}
+      {live && deposits && !result && (
+        <DepositsCard deposits={deposits} isFinal={isOnlineTotalFinal(live.status)} />
+      )}
       {live && !isStale && !result && (
         <ServersCard status={live.status} state={getElectionState(snapshot)} />
       )}

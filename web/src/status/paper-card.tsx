@@ -19,9 +19,9 @@ export function PaperCard({ paper, totalCount }: PaperCardProps) {
 }
 
 function listSentences({ status, voter_count, ballot_count }: Paper, totalCount?: number) {
-  if (totalCount === undefined) return [translate("paper.awaited", { count: voter_count })];
   if (status === "waived") return [translate("paper.waived", { count: voter_count })];
   if (status === "too_few") return [translate("paper.too_few", { count: ballot_count })];
+  if (totalCount === undefined) return [translate("paper.awaited", { count: voter_count })];
   const counts = { online: totalCount - ballot_count, paper: ballot_count, voters: voter_count };
   const sentences = [translate("paper.parts", counts), translate("paper.unverified")];
   return status === "encrypted" ? [...sentences, translate("paper.encrypted")] : sentences;

@@ -2,10 +2,11 @@ import { useEffect, useState } from "preact/hooks";
 import { ServerRotation } from "../client/failover.ts";
 import { fetchRecordUrl } from "../client/final-data.ts";
 import type { Server } from "../election/manifest.ts";
-import { manifest, siteUrl } from "../ui/site.ts";
-import { translate } from "../ui/translation.ts";
+import { manifest, siteUrl, translations } from "../ui/site.ts";
+import { translate, translation } from "../ui/translation.ts";
 
 const SEARCH_TIMEOUT_MS = 30_000;
+const DEFAULT_CERTIFICATE_URL = "final/certificate.html";
 const rotation = new ServerRotation(manifest.servers);
 
 function getRecordUrl(server: Server): string {
@@ -35,7 +36,19 @@ export function RecordLinks({ server }: { server: Server | undefined }) {
   );
 }
 
-function FinalLinks() {
+/** Returns the certificate in the page's language, if it is not the site's default one. */
+async function findCertificateUrl(): Promise<string> {
+  if (translation === translations[0]) return DEFAULT_CERTIFICATE_URL;
+  const url = `final/certificate-${translation.language}.html`;
+  // `ruvera certificate --translation` may have chosen other languages.
+  return (await fetch(url, { method: "HEAD" })).ok ? url : DEFAULT_CERTIFICATE_URL;
+}
+
+export function FinalLinks() {
+  const [certificateUrl, setCertificateUrl] = useState(DEFAULT_CERTIFICATE_URL);
+  useEffect(() => {
+    findCertificateUrl().then(setCertificateUrl, console.info);
+  }, [translation]);
   const [recordUrl, setRecordUrl] = useState<string | null>();
   useEffect(() => {
     void fetchRecordUrl(siteUrl)
@@ -44,7 +57,7 @@ function FinalLinks() {
   }, []);
   return (
     <>
-      <a class="button" href="final/certificate.html">
+      <a class="button" href={certificateUrl}>
         {translate("result.certificate")}
       </a>
       {recordUrl && (

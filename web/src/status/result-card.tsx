@@ -1,6 +1,7 @@
 import { Message } from "../ui/message.tsx";
 import { type LocalizedQuestion, questions, soleQuestion } from "../ui/question.tsx";
 import { formatCount, formatPercent, translate } from "../ui/translation.ts";
+import { UncountedDeposits } from "./deposits-card.tsx";
 import { RecordLinks } from "./record-links.tsx";
 import {
   buildDecisionMessage,
@@ -22,6 +23,7 @@ export function ResultCard({ result, server }: { result: Result; server: Server 
   return (
     <section class="card full-width">
       <h2>{translate("result.title")}</h2>
+      <UncountedDeposits count={result.uncounted_deposit_count} />
       {questions.map((question, index) => {
         const questionResult = result.questions[index];
         return (

@@ -29,7 +29,7 @@ export function listFigureMessages(question: Question, result: QuestionResult): 
   const { count, vote_count: total } = figure;
   if (outcome.decision === "no_quorum")
     return [["turnout.quorum_missing", { quorum: result.quorum_ballot_count }]];
-  if (total === 0 || !(rules.isMotion || count)) return [["result.no_votes", {}]];
+  if (total === 0 || !(rules.isMotion || count)) return [["result.no_counted_votes", {}]];
   const messages: ResultMessage[] = [];
   if (rules.seats === 1) {
     for (const index of figure.options) {

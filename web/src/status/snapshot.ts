@@ -23,6 +23,8 @@ export interface Snapshot {
   result: Result | null;
   /** Set only from the final files, or once enough servers agree on it. */
   cancellationReason?: string | null;
+  /** Whether the cancellation is in the site's final files. */
+  isPublished?: boolean;
 }
 
 export type ElectionState = ReturnType<typeof getElectionState>;
@@ -45,6 +47,13 @@ export function isAwaitingOfficer({ blocker_details }: Status): boolean {
   return blocker_details.some(({ code }) => code === "awaiting_officer");
 }
 
+/** Returns whether no further deposit can be counted. */
+export function isOnlineTotalFinal({ blocker_details, deposits, phase }: Status): boolean {
+  const isAwaitingPaper = blocker_details.some(({ code }) => code === "awaiting_paper");
+  const isClosed = phase === "closed" || phase === "decrypted";
+  return isClosed || isAwaitingPaper || deposits?.is_abandoned === true;
+}
+
 /** Returns whether a reported rollback keeps the election from closing. */
 export function isRolledBack({ blocker_details, phase }: Status): boolean {
   const isClosed = phase === "closed" || phase === "decrypted";
@@ -65,9 +74,12 @@ export function isCurrent({ live }: Snapshot): boolean {
 export async function fetchFinalSnapshot(): Promise<Snapshot | null> {
   try {
     const conduct = await fetchCertificate(manifest, siteUrl);
-    if (!("result" in conduct)) return createCancelledSnapshot(conduct.cancellation_reason);
+    if (!("result" in conduct)) {
+      return { ...createCancelledSnapshot(conduct.cancellation_reason), isPublished: true };
+    }
     const turnout = await fetchFinalFile(siteUrl, "turnout", Turnout);
-    const { result, recoveries, rollbacks } = conduct;
+    const { recoveries, rollbacks, uncounted_deposits } = conduct;
+    const result = { ...conduct.result, uncounted_deposit_count: uncounted_deposits.length };
     const counts = { recoveryCount: recoveries.length, rollbackCount: rollbacks.length };
     return { live: null, conduct, ...counts, turnout, result };
   } catch (error) {
@@ -98,6 +110,8 @@ async function fetchServerStatus(server: Server, signal: AbortSignal) {
   if (status?.manifest_digest !== bytesToHex(manifest.digest)) {
     throw new VerificationError(`server ${server.name} runs an election with another manifest`);
   }
+  // After the grace, no deposit waits for a further member.
+  if (status.deposits && status.period === "closed") status.deposits.needs_more_ballots = false;
   return { server, status, turnout: null };
 }
 
@@ -142,6 +156,13 @@ export async function fetchStatusSnapshot(): Promise<Snapshot | SearchFailure> {
   if (confirmed?.status.period) confirmedClosesAtS = confirmed.status.closes_at_s;
   if (confirmed?.status.period !== response.status.period) search.forgetServer();
   return confirmed ? createSnapshot(confirmed) : "unreachable";
+}
+
+/** Returns whether a server reports more rollbacks than `snapshot` has. */
+export async function hasNewRollback({ rollbackCount }: Snapshot): Promise<boolean> {
+  search.forgetServer();
+  const response = await search.findResponse(fetchServerStatus);
+  return typeof response !== "string" && (response.status.rollback_count ?? 0) > rollbackCount;
 }
 
 /** Returns a snapshot with the turnout, and with the result once enough servers agree on it. */

@@ -3,6 +3,7 @@ import { Notice, type Tone } from "../ui/layout.tsx";
 import { QuestionDisclosure, summary } from "../ui/question.tsx";
 import { manifest } from "../ui/site.ts";
 import { formatDateTime, formatTime, translate } from "../ui/translation.ts";
+import { FinalLinks } from "./record-links.tsx";
 import type { SearchFailure } from "./server-search.ts";
 import {
   type ElectionState,
@@ -11,6 +12,7 @@ import {
   isAwaitingOfficer,
   isCurrent,
   isExtensionRestorable,
+  isOnlineTotalFinal,
   isRolledBack,
   type Snapshot,
 } from "./snapshot.ts";
@@ -70,6 +72,11 @@ export function StateCard({ snapshot, failure, isRetrying, onRetry }: StateCardP
           <p>
             {translate("cancellation.reason")} <bdi>{snapshot.cancellationReason}</bdi>
           </p>
+          {snapshot.isPublished && (
+            <div class="record">
+              <FinalLinks />
+            </div>
+          )}
         </>
       )}
       {isStale && !failure && <p class="hint">{translate("status.stale_text")}</p>}
@@ -106,9 +113,14 @@ function getAdvice(state: PageState, status: Status | undefined): string | null 
       return translate("advice.unconfirmed");
     case "preparing":
       return translate("advice.preparing");
-    case "counting":
+    case "counting": {
+      const trustees = status.deposits?.awaited_trustees.join(", ");
+      if (trustees && status.has_quorum && !isOnlineTotalFinal(status)) {
+        return translate("advice.result_trustees", { names: trustees });
+      }
       if (status.paper?.status === "awaited") return translate("advice.paper");
       return isBlocked ? translate("advice.counting") : null;
+    }
     case "grace":
       if (status.remaining_grace_s === 0) return null;
       return translate("advice.grace", { time: formatTime(getGraceEndS(status)) });

@@ -10,12 +10,13 @@ interface ChartProps {
   endS: number;
 }
 
-export function TurnoutCard({
-  turnout,
-  count,
-  endS,
-  memberCount,
-}: ChartProps & { memberCount: number }) {
+interface TurnoutCardProps extends ChartProps {
+  memberCount: number;
+  /** Whether `count` has every ballot that a member has cast. */
+  isComplete: boolean;
+}
+
+export function TurnoutCard({ isComplete, turnout, count, endS, memberCount }: TurnoutCardProps) {
   const quorums = manifest.questions.map(({ rules }) => computeQuorum(rules, memberCount));
   const distinctQuorums = [...new Set(quorums)].sort((left, right) => left - right);
   return (
@@ -23,7 +24,12 @@ export function TurnoutCard({
       <h2>{translate("turnout.title")}</h2>
       <div>
         <p class="figure">{formatPercent(roundTurnout(manifest.questions, count, memberCount))}</p>
-        <p>{translate("turnout.count", { count, total: memberCount })}</p>
+        <p>
+          {translate(isComplete ? "turnout.count" : "turnout.counted", {
+            count,
+            total: memberCount,
+          })}
+        </p>
         {distinctQuorums.filter(Boolean).map((quorum) => (
           <p key={quorum} class="hint">
             {translate(count >= quorum ? "turnout.quorum_reached" : "turnout.quorum_missing", {

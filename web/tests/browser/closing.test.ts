@@ -64,7 +64,7 @@ test("an added member votes in the grace, and finds the receipt after the server
   const closingTime = new Date(1000 * closesAtS).toISOString().slice(11, 16);
   expect(await page.getByText("Closing time").textContent()).toContain(closingTime);
   await statusPage.goto(`${site.url}status.html`);
-  await statusPage.getByText("0 of 401 members have voted.").waitFor();
+  await statusPage.getByText("The ballots of 0 of 401 members are in the count.").waitFor();
 
   await page.getByText("You began in time").waitFor();
   await latePage.goto(lateLink);

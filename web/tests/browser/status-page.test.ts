@@ -60,10 +60,9 @@ async function openResults(
     manifest_digest: liveStatus.manifest_digest,
     member_count: 400,
     questions: items.map(({ result }) => result),
-    ...changes,
   };
   await page.route("**/v1/result", async (route) =>
-    route.fulfill({ response: await route.fetch(), status: 200, json }),
+    route.fulfill({ response: await route.fetch(), status: 200, json: { ...json, ...changes } }),
   );
   await openStatus(page, { phase: "decrypted" });
 }
@@ -103,11 +102,75 @@ test("the turnout and the quorum of a result include the paper ballots", async (
   await page.getByText("The quorum of 20 ballots is reached.").waitFor();
 });
 
+const deposits = {
+  waiting_count: 3,
+  needs_more_ballots: true,
+  awaited_trustees: [],
+  uncounted_count: 3,
+};
+const awaitedPaper = { status: "awaited", voter_count: 7, ballot_count: 0 };
+
+test.for([
+  [{ deposits }, /waiting for those of other members/, /not counted|have voted/],
+  [{ deposits, period: "closed" }, /have no receipt yet: 3/, /other members/],
+  [
+    {
+      deposits,
+      period: "closed",
+      paper: awaitedPaper,
+      blocker_details: [{ code: "awaiting_paper", required_server_count: null }],
+    },
+    /has entered the paper ballots.*were not counted: 3/s,
+    /other members|no receipt yet/,
+  ],
+  [
+    {
+      deposits: { ...deposits, awaited_trustees: ["Ada"] },
+      period: "closed",
+      blocker_details: [{ code: "closing", required_server_count: 4 }],
+    },
+    /once enough trustees.*Still awaited: Ada/s,
+    /servers have finished/,
+  ],
+  [
+    { phase: "closed", paper: { ...awaitedPaper, status: "waived" } },
+    /without the paper ballots/,
+    /will include/,
+  ],
+] as const)("names what the count waits for in %j", async ([changes, expected, unexpected]) => {
+  const page = await openDevice(browser);
+  await openStatus(page, changes);
+  await page.getByText("Reported by").waitFor();
+  expect(await page.locator("main").innerText()).toMatch(expected);
+  expect(await page.locator("main").innerText()).not.toMatch(unexpected);
+});
+
+test("an open result shows a later rollback", async () => {
+  const [page, item] = [await openDevice(browser), createDecidedQuestion("passed", [10, 20, 0])];
+  const changes = { rollback_count: 0 };
+  await openResults(page, [item], changes);
+  await page.getByText("The motion passed").waitFor();
+  changes.rollback_count = 1;
+  const json = { ...liveStatus, phase: "decrypted", ...changes };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await page.getByText("were rolled back to older data").waitFor();
+});
+
+test("links to the published certificate of a cancellation", async () => {
+  const page = await openDevice(browser);
+  const json = { manifest_digest: liveStatus.manifest_digest, cancellation_reason: "Faulty" };
+  await page.route("**/final/certificate.json", (route) => route.fulfill({ json }));
+  await page.route("**/final/record.json", (route) => route.fulfill({ json: { url: "a.zip" } }));
+  await page.goto(statusUrl);
+  await page.getByRole("link", { name: "View the certificate" }).waitFor();
+  await page.getByRole("link", { name: "Download the election record" }).waitFor();
+});
+
 test("shows the turnout and the servers, and claims no server when the connection is lost", async () => {
   await election.castPythonBallots();
   const page = await openDevice(browser);
   await page.goto(statusUrl);
-  await page.getByText("20 of 400 members have voted.").waitFor();
+  await page.getByText("The ballots of 20 of 400 members are in the count.").waitFor();
   await page.getByText("5 of 5 online").waitFor();
   expect(await page.getByRole("status").textContent()).toBe("Voting is open");
   expect(await page.getByRole("heading", { name: "Result" }).count()).toBe(0);
@@ -199,7 +262,7 @@ test.for([
     { phase: "key_generation" },
   ],
   ["scheduled", "Voting has not opened yet", "5 of 5 online", { period: "before_opening" }],
-  ["paused", "Voting is interrupted", "If you have a receipt", { has_quorum: false }],
+  ["paused", "Voting is interrupted", "cannot save ballots", { has_quorum: false }],
   ["starting", "Servers are starting", "once 4 of the 5", { phase: null, has_quorum: false }],
   ["counting", "Voting has closed; counting", "Saved ballots are safe", { phase: "closed" }],
   [
@@ -283,7 +346,7 @@ test.for([
     { vote_count: 33, required_count: 22 },
     /has the votes of 22 of 33 members/,
   ],
-  ["rejected", [0, 0, 0], {}, {}, /^(?!.* tie).*did not passNo vote was cast/],
+  ["rejected", [0, 0, 0], {}, {}, /^(?!.* tie).*did not passNo vote was counted/],
 ] as const)(
   "explains the decision %s for %j",
   async ([decision, counts, rules, figure, pattern]) => {
