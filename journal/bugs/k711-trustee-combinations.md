@@ -19,4 +19,6 @@ The tester measured about 2.4 ms for each pattern before.
 
 **Tests.** `tests/ledger/test_trustee_choice.py` compares the choice with the exhaustive search, and counts its calls. `test_idle_servers_do_not_choose_trustees_again` is in `tests/simulation/test_open_set_limit.py`.
 
+**Rerun.** With 12,000 yes/no deposits instead of reference ones, idle servers used 1 to 2% of a core, and each proof took at most 2.3 s. That ballot was not run on 0.6.0, and may leave fewer patterns.
+
 **Cost.** None.

@@ -13,4 +13,6 @@ Trustees may refuse a set until it is abandoned. The limit therefore ignores set
 
 **Test.** `test_backlog_opens_two_sets_at_a_time_and_is_counted` in `tests/simulation/test_open_set_limit.py`.
 
+**Rerun.** With 7,000 deposits instead of 10,000, on starved cores, the quorum held, and memory rose from 90 to 298 MB. That size was not run on 0.6.0.
+
 **Cost.** If trustees refuse two sets, later deposits wait for the last one.
