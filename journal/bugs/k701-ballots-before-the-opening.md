@@ -19,7 +19,7 @@ Cost: an attester whose reading of the majority's time is behind the gateway's i
 
 | Check at the gateway | Where else it holds |
 | --- | --- |
-| The end of the grace | Holders and coordinators check it, and the ledger rejects later entries. |
+| The end of the grace | Holders check it, and the ledger rejects entries after its record. Attesters did not: K791, below. |
 | The join's proofs | The cast never reaches a lobby. Its deposit is verified by the gateway, the holders and the trustees. |
 | The code, a revocation, a postal mark, a cancellation | `authenticate_hello` precedes the claim, and the ledger checks the key. |
 | The pause after a recovery | The ledger rejects the deposit. |
@@ -27,6 +27,11 @@ Cost: an attester whose reading of the majority's time is behind the gateway's i
 | `too_late`, for a member who began in the grace | Only in the client (K200). |
 
 Those rows are from reading the code.
+
+## K791: a cluster after the grace
+
+The model tester of this fix showed that its table had overlooked a case. Only the coordinator checked the grace of a cluster. After an outage `grace_ended` waits for 60 s, and one malicious server then had 13 ballots counted that began 9 s after the deadline.
+`may_attest_ballots` now covers both ends. Cost: a roster that a coordinator sends in the last moment does not open if the attesters' grace has expired first. Its members then depend on their deposits.
 
 ## Tests
 

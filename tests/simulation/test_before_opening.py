@@ -1,4 +1,4 @@
-"""No ballot enters the ledger before the opening, whatever a device or its gateway does."""
+"""No ballot enters the ledger outside the voting period, whatever a device or its gateway does."""
 
 import pytest
 from msgspec import structs
@@ -32,20 +32,23 @@ def test_hello_that_claims_a_seat_is_refused(election):
     assert device.received == [frames.Refused(frames.RefusalReason.NOT_OPEN)]
 
 
-@pytest.mark.parametrize("is_early", [False, True])
+@pytest.mark.parametrize("time", ["early", "timely", "late"])
 @pytest.mark.parametrize(
     ("request_type", "reply_type"), [(StoreDeposits, UploadAttested), (AttestJoins, JoinsAttested)]
 )
-def test_server_attests_ballots_only_after_the_opening(request_type, reply_type, is_early):
+def test_server_attests_ballots_only_in_the_voting_period(request_type, reply_type, time):
     with SimulatedElection(0, 5) as election:
         requests = record_messages(election, request_type)
         election.wait_until_open()
         add_voters(election, 20)
         election.wait_until(lambda: list_entries(election, ClusterOpened), 10, "a cluster")
         election.world.run_for(10)
-        if is_early:
+        if time == "early":
             set_clocks_before_opening(election)
+        elif time == "late":
+            for node in election.list_honest_nodes():
+                node.clock.get_remaining_grace_s = lambda: 0
         replies = record_messages(election, reply_type)
         election.world.hosts[4].runtime.broadcast(range(4), requests[0][-1])
         election.world.run_for(2)
-        assert len(replies) == (0 if is_early else 4)
+        assert len(replies) == (4 if time == "timely" else 0)

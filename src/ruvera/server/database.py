@@ -170,7 +170,7 @@ class Database:
                 f"this election needs version {self.format_version}. Another release wrote it, "
                 "or it is corrupt"
             )
-        # Without cache_spill, `stage` never writes to the disk, so it can run on the event loop.
+        # Without cache_spill, `stage` writes nothing but an erasure, so it runs on the event loop.
         # An automatic checkpoint hides its errors, so `commit` runs them. Each restart of the WAL
         # truncates it to journal_size_limit, so the file exceeds that only if its content does.
         # With secure_delete, the erased shares of deposits do not remain in free pages.

@@ -55,12 +55,10 @@ class DepositHolder:
                 f"a batch has {len(message.deposits)} deposits, expected 1 to "
                 f"{self._max_batch_size}"
             )
-        # The entry that ends the grace can be late, and the sender may ignore the deadline.
-        is_late = context.state.grace_ended_index is not None or self._clock.has_grace_expired()
-        if not context.replica.is_ready or is_late or (sender, message) in self._verifying:
+        if not context.replica.is_ready or (sender, message) in self._verifying:
             return
         if not self._clock.may_attest_ballots():
-            return  # An honest sender, whose clock is ahead, repeats its batch.
+            return  # At the opening, an honest sender whose clock is ahead repeats its batch.
         self._verify_quota(sender)
         for deposit in message.deposits:
             verify_deposit_shares(context.manifest, deposit)

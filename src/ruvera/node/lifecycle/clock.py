@@ -88,8 +88,11 @@ class ElectionClock:
         return self._has_signed_close or self.get_remaining_grace_s() == 0
 
     def may_attest_ballots(self) -> bool:
-        """Return whether voting has opened. Every ballot needs an honest server's attestation."""
-        return self.period is not Period.BEFORE_OPENING
+        """Return whether voting is open. Every ballot needs an honest server's attestation.
+
+        The entry that ends the grace can be late, and a sender may ignore the deadline.
+        """
+        return self.period is not Period.BEFORE_OPENING and not self.has_grace_expired()
 
     def is_opening_ahead(self) -> bool:
         """Return whether a majority's clocks are before the opening time, as a refusal requires."""
