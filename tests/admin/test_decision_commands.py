@@ -201,6 +201,7 @@ def test_cancelled_election_is_certified_and_its_keys_are_erased(run_command, ma
     assert "cancelled" in run_command(f"amend revoke M29 {OPTIONS}", 1).stderr
     output, certificate, page = certify_election(run_command)
     assert "CANCELLED" in output and REASON in output and escape(REASON) in page
+    assert "Voting was scheduled from" in page and certificate["opens_at_s"] == manifest.opens_at_s
     assert certificate["cancellation_reason"] == REASON and "result" not in certificate
     assert "decryption_shared" not in Path("record/ledger.jsonl").read_text()
     run_command("keys prove-result --record record --output proof.json")
