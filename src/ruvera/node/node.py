@@ -97,6 +97,7 @@ class TallyNode:
         """Replay the ledger, rejoin, and start the timers of every service."""
         self.context.replica.start()
         self.context.liveness.start()
+        self.context.reserve.start()
         self.evidence_repair.start()
         self.erasure_coding.start()
         self.deposits.start()

@@ -14,10 +14,11 @@ from ruvera.election.checkpoint import ServerSignature, pack_signatures, verify_
 from ruvera.election.limits import MAX_CLUSTER_SIZE, RESERVE_SIZE
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
+from ruvera.ledger.state import Phase
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.timing import PEER_TIMEOUT_S
 from ruvera.protocol.reserve_proof import JOIN_KEY_SIZE, compute_reserve_digest, list_voter_indexes
-from ruvera.runtime import Runtime
+from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Bytes32, Record, Signature
 
 # The first signers are near, and a roster waits for them.
@@ -26,6 +27,10 @@ INITIAL_TIMEOUT_S = PEER_TIMEOUT_S / 8
 MAX_ATTEMPT_COUNT = 4
 # Links may be broken after this many attempts, and a probe would take another second.
 DIRECT_ATTEMPT_COUNT = 2
+# A signer's ledger lacks no older commit. A shorter age would need more idle read barriers.
+MAX_COMMIT_AGE_S = 2 * MAX_CONTACT_GAP_S
+# The next tick and its read barrier then end before the confirmation expires.
+RENEWAL_AGE_S = MAX_COMMIT_AGE_S - 2.5 * PEER_TIMEOUT_S
 
 # Returns up to the given number of other servers, without the given ones.
 ServerSelector = Callable[[int, Collection[int]], list[int]]
@@ -55,7 +60,7 @@ class _Collection:
 
 
 class ReserveProver:
-    """Signs only by its committed state, and only if that lacks no commit of a certain age.
+    """Signs only by its committed state, and only if that lacks no commit of MAX_COMMIT_AGE_S.
 
     A leader controls its own contact with a server, so the peers confirm that.
     """
@@ -82,6 +87,10 @@ class ReserveProver:
         self._collections: dict[bytes, _Collection] = {}
         runtime.subscribe(ReserveRequest, self._handle_request)
         runtime.subscribe(ReserveStatement, self._handle_statement)
+
+    def start(self) -> None:
+        """Start the timer."""
+        call_periodically(self._runtime, PEER_TIMEOUT_S, self._renew_confirmation)
 
     def collect_proof(
         self, join_keys: bytes, select_servers: ServerSelector, on_proof: Callable[[bytes], None]
@@ -133,9 +142,13 @@ class ReserveProver:
                 on_statement(ReserveStatement(digest, self._signing_key.sign(digest)))
 
         if self._may_sign(request):
-            self._replica.confirm_commits(MAX_CONTACT_GAP_S, handle_confirmation)
-            # In steady traffic, the confirmation is renewed before a request has to wait for it.
-            self._replica.confirm_commits(MAX_CONTACT_GAP_S / 2, lambda _is_confirmed: None)
+            self._replica.confirm_commits(MAX_COMMIT_AGE_S, handle_confirmation)
+
+    def _renew_confirmation(self) -> None:
+        """Confirm the commits while voting lasts, so that a roster waits for no read barrier."""
+        state = self._machine.committed
+        if self._replica.is_live and state.phase is Phase.OPEN and state.grace_ended_index is None:
+            self._replica.confirm_commits(RENEWAL_AGE_S, lambda _is_confirmed: None)
 
     def _may_sign(self, request: ReserveRequest) -> bool:
         """Return whether the ledger needs no voter of `request` for its reserve."""
