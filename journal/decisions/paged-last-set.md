@@ -25,7 +25,7 @@ Pages need no new masks, since they sum only the public pads. Heads and pages ar
 | Over `f` servers counted a page's evidence in a peer cluster. True counts of (30, 10) became (0, 40), and the record verified. | The auditor and the trustees accept a page or a head only where their replay counted it in a set. |
 | After the officer's waiver, servers submitted no due page, and the close hung. | Due pages are always submitted. After a waiver, the end of the grace waits for them. |
 | After three disks were replaced, two of four pages were counted without evidence. | Repairs and mirrors cover prepared pages. A recovery reopens them, and their attestations name the recovery digest, so that old ones cannot be replayed. |
-| Trustees reported all 112 deposits of a dropped last set as unusable. | `paged_set_restored`, and no checks meanwhile. |
+| Trustees reported all 112 deposits of a dropped last set as unusable. | `paged_set_restored`, and neither checks nor voids meanwhile. A tester of the fix found that the voids were missing. |
 
 ## Choices beyond the review
 

@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.election.deposit_entries import (
     DepositsChecked,
+    DepositVoided,
     PagedSetRestored,
     SetConfirmed,
     SetReleased,
@@ -75,6 +76,26 @@ def test_dropped_paged_set_is_restored_without_a_check(servers, trustee, has_oth
     assert prepare_pages(servers) == set_id
     run_trustee(trustee)
     assert list_signed_sets(servers, SetConfirmed) == [set_id]
+
+
+def test_invalid_share_of_a_member_does_not_prevent_the_restoration(servers, trustee):
+    """The other trustees can release the set. A void would delete one of its deposits."""
+    trustee.crash()
+    record_backlog(servers)
+    servers.record_deposits([50], is_exclusive=False, invalid_trustees=[0])
+    size = len(servers.ledger.log)
+    publish_entries(servers, freeze_backlog(servers))
+    set_id = prepare_pages(servers)
+    trustee.start()
+    run_trustee(trustee)
+    servers.ignored_types = PagedSetRestored
+    servers.recover_ledger(size)
+    servers.ledger.resume_voting()
+    run_trustee(trustee)
+    assert not servers.list_submissions(DepositVoided)
+    servers.ignored_types = ()
+    run_trustee(trustee)
+    assert prepare_pages(servers) == set_id
 
 
 def test_voters_of_a_paged_set_that_cannot_return_enter_no_other_sum(servers, trustee):
