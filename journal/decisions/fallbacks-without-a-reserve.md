@@ -128,6 +128,6 @@ Two fault tests failed on the first version:
 **What stays.** A server signs for up to 5 s after its last contact with a leader, and a proof stays valid for its own join. So a member who casts before the reserve ends, or within those seconds, may still make a fallback.
 The simulation no longer excuses a loss after ten later members, whatever their gateways.
 
-**K610, open.** A model's review showed that the leader controls that contact. By repeating an old heartbeat to an idle follower, it got signatures of a spent reserve for all 290 s of the test. So the loss now needs a malicious leader as well as a gateway.
+**K610, [since fixed](../bugs/k610-stale-signer.md).** A model's review showed that the leader controls that contact. By repeating an old heartbeat to an idle follower, it got signatures of a spent reserve for all 290 s of the test. So the loss now needs a malicious leader as well as a gateway.
 A signer could first confirm its commits with `Replica.confirm_commits`. We did not build that: a roster in light traffic would wait for a read barrier, and barriers that fail in an overload would stop all rosters. Both need measurements.
 The same review found that servers signed for deposits whose shares a recovery had lost (K611). They now count only the usable ones.
