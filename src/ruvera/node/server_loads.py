@@ -213,7 +213,9 @@ class ServerLoads:
         """Send a report that is half due now, so that it shares a packet with another message."""
         own_report = self._reports.get(self._runtime.server_index)
         if own_report and self._due_turns.get(receiver, inf) < self._turn + self._server_count / 2:
-            self._due_turns[receiver] = self._turn + self._server_count
+            # A due time on a tick would alternate between that tick and the next by rounding.
+            interval_share = 1 - TICK_INTERVAL_S / 2 / self._interval_s
+            self._due_turns[receiver] = self._turn + self._server_count * interval_share
             self._runtime.send(receiver, own_report[0])
 
     def _list_weights(self, servers: Sequence[int]) -> list[float]:
