@@ -2,8 +2,8 @@
 
 import asyncio
 import json
-import re
 import time
+from base64 import b64decode
 from collections import Counter
 from functools import partial
 
@@ -67,22 +67,10 @@ async def report_seen_checkpoints(election, expected_statuses):
     election.expect_condition(statuses == expected_statuses, f"the reports were {statuses}")
 
 
-async def find_own_root(election, server):
-    """Return the root of the servers' branch, once the status of `server` asks for a choice."""
-    while True:
-        blockers = (await election.wait_for_json(server, "/v1/status"))["blockers"]
-        if match := re.search(r"root (\w+) \([^)]*held by server ", " ".join(blockers)):
-            return match[1]
-        await asyncio.sleep(0.1)
-
-
-async def recover_and_resume(election, drops_running_mirror=False):
+async def recover_and_resume(election, *options):
     election.history.faults.append((time.time(), "recover"))
     await election.kill_all_servers()
-    await recover_servers(election, election.servers)
-    if drops_running_mirror:
-        root = await find_own_root(election, election.servers[0])
-        await recover_servers(election, election.servers, "--keep", root)
+    await recover_servers(election, election.servers, *options)
     await resume_voting(election, election.servers[0])
 
 
@@ -188,7 +176,8 @@ async def report_rollback_by_mirror(election):
     await expect_progress(election, reported_s + 3, reported_s + 10, is_expected=False)
     await election.run_command("status", "--election", "election", expected_status=3)
     await report_seen_checkpoints(election, {"included", "reported"})
-    await recover_and_resume(election, drops_running_mirror=True)
+    checkpoint = await election.wait_for_json(election.servers[0], "/v1/checkpoint")
+    await recover_and_resume(election, "--keep", b64decode(checkpoint["root"]).hex())
     await report_seen_checkpoints(election, {"included", "retired"})
     status = await election.mirror.wait_for_status(problem=None)
     election.expect_condition(status["dropped_entry_count"], "the mirror keeps no dropped entry")
