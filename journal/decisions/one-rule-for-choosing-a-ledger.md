@@ -31,3 +31,7 @@ So one check before the vote suffices, and `consensus/safety.py` is unchanged. W
 
 **Cost.** A rollback with a running holder of the other branch takes a second consent, about a minute. So does the loss of all disks with a mirror that lacks the key directories' last commit.
 `LockOffer` and a mirror's upload carry a ballot count and the proof of a close, and the data directory has one more row. Consenting servers request every peer's offer.
+
+**Checks.** The four scripts, adapted to name a root, keep every ballot on real processes, and still lose all of them at 0.6.0. Without the wait, nine cases of the scripted tests fail, eight by the monitor.
+Fresh seeds passed: 24 with two forks, 40 of the ledger's recoveries, 10 each of the honest and the malicious ledger, and 12 with trustees. So did the model's exhaustive search and its mutants.
+Of 6 rollback seeds, 716203 fails before its first rollback, since one voter has only a deposit; it does so without this change too. Nothing ran with 200 servers.
