@@ -57,3 +57,22 @@ A paged set whose deposits a recovery has dropped too cannot be restored, unlike
 ## On real processes
 
 The question for a machine with 32 cores: does a last set of up to 100,000 fallbacks depose a leader or exceed a server's memory, and do the reproductions count everyone with 1,000 and 3,000 members? Eight shared cores missed the scripts' closing times.
+
+On one virtual machine, five unchanged servers and four trustees shared 16 cores with the devices. Twelve members deposited exclusively, and 100,000 modified devices sent a yes/no fallback at once, 400 a second.
+Both runs counted all 100,012 in 101 pages, as the devices had chosen, without a change of leader. The records verified in about 20 s.
+
+| Run | Result after the closing time, with a grace of 15 s | Highest server RSS before and after | Slowest `/healthz` |
+| --- | --- | --- | --- |
+| First | 208 s | 271 MB, 360 MB | 0.29 s |
+| After an ended assembly was freed at once | 293 s | 265 MB, 265 MB | 0.46 s |
+
+Other scripts ran beside both, and the cause of the second run's slower pages was not examined. At its result, one follower was briefly catching up.
+
+There the reproductions counted every proven deposit: 1,012 and 3,012 exposed members in two and four pages, the burst, the steady traffic, the two at one set's limit, and the pause of a region.
+The last reached its trigger in three of six runs.
+
+## Open
+
+- Prepared pages have no fragments. If all holders of one lose their disks before a repair, and no mirror or trustee has copied it, the page is counted without evidence.
+- A trustee who never saw a dropped set can void one of its deposits before the restoration, which then fails.
+- Nothing was run with over five servers. On 200 slow ones, the takeover may add one assembler a second for each current page.
