@@ -379,3 +379,23 @@ def test_server_that_starts_after_the_recovery_joins_it_with_the_named_root(elec
     late_host.start()
     election.wait_until(lambda: late_host.program.context.replica.is_live, 20, "rejoin")
     assert late_host.program.context.state.ballot_count == BALLOT_COUNT
+
+
+@pytest.mark.parametrize("empty_count", [0, 4])
+def test_branch_that_began_after_a_recovery_is_not_retired_by_it(election, empty_count):
+    """K810."""
+    snapshots, (mirror,) = election.create_snapshots(), election.mirrors
+    mirror.crash()
+    assert election.try_recovery(WAIVER)
+    election.world.run_for(5)  # A server stores its checkpoint every 4 s.
+    recovered_snapshots = election.create_snapshots()
+    election.roll_back(snapshots)
+    mirror.host.wipe_disk()
+    mirror.start()
+    election.cast_ballots()
+    restore_disks(election, recovered_snapshots)
+    election.empty_directories(range(empty_count))
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    branches = election.list_branches()
+    assert election.keep_branch(find_branch(branches, BALLOT_COUNT), branches)
+    assert election.get_state().ballot_count == BALLOT_COUNT

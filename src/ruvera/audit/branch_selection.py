@@ -21,14 +21,20 @@ class CertifiedBranch(NamedTuple):
 class _Summary(NamedTuple):
     branch: CertifiedBranch
     history: frozenset[bytes]
-    retired_digests: set[str]  # The reported ones, in hexadecimal.
+    reported_digests: set[str]  # In hexadecimal.
+    retired_digests: set[str]  # Those that a recovery followed.
     ballot_count: int
     is_closed: bool
 
     def has_retired(self, other: "_Summary") -> bool:
-        digest: bytes = getattr(other.branch.checkpoint, "recovery_digest", b"")
-        is_reported = other is not self and digest.hex() in self.retired_digests
-        return is_reported or is_retired(other.history, self.history)
+        """A branch that reports the loss of this one's recoveries began after them."""
+        is_reported = other is not self and other.get_digest() in self.retired_digests
+        is_later = self.get_digest() in other.reported_digests
+        return is_reported or (is_retired(other.history, self.history) and not is_later)
+
+    def get_digest(self) -> str:
+        digest: bytes = getattr(self.branch.checkpoint, "recovery_digest", b"")
+        return digest.hex()
 
 
 def select_branches(
@@ -83,4 +89,6 @@ def _summarize_branch(election_format: ElectionFormat, branch: CertifiedBranch) 
                 ballot_count += len(line.entry["subtotal"]["voter_indexes"])
             case "election_closed" | "election_cancelled":
                 is_closed = True
-    return _Summary(branch, frozenset(history), retired_digests, ballot_count, is_closed)
+    return _Summary(
+        branch, frozenset(history), reported_digests, retired_digests, ballot_count, is_closed
+    )

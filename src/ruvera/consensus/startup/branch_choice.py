@@ -82,6 +82,8 @@ class BranchChoice:
     def record_lost_commit(self, server: int, commit: ProvedCommit) -> None:
         """Record the verified `commit` in the key directory of `server`."""
         self._lost_commits[server] = commit
+        if server == self._context.server_index:
+            self.copies.lost_commit = commit
 
     def clear_copies(self) -> None:
         """Forget all copies, since this server is a member of a ledger that commits."""

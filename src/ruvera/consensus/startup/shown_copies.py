@@ -35,6 +35,8 @@ class ShownCopies:
     def __init__(self, context: ReplicaContext) -> None:
         # The roots of the commits and locks that a transfer has found to contradict a commit here.
         self.contradicting_roots: set[bytes] = set()
+        # The commit in this server's key directory, if its data directory has lacked that.
+        self.lost_commit: ProvedCommit | None = None
         self._context = context
         self._identified_copies: dict[Holder, ShownCopy] = {}
         self._anonymous_copies: dict[bytes, ShownCopy] = {}
@@ -68,6 +70,7 @@ class ShownCopies:
     def clear_copies(self) -> None:
         """Forget all copies, since this server is a member of a ledger that commits."""
         self.contradicting_roots.clear()
+        self.lost_commit = None
         self._identified_copies.clear()
         self._anonymous_copies.clear()
 
@@ -87,11 +90,21 @@ class ShownCopies:
         return is_covered and log.has_prefix(checkpoint.size, checkpoint.root)
 
     def would_drop(self, commit: ProvedCommit) -> bool:
-        """Return whether this server's commits neither include nor have retired `commit`."""
+        """Return whether this server's commits neither include nor have retired `commit`.
+
+        A branch that began after a rollback to before a recovery also lacks that recovery. So if
+        this server's own last commit seems retired, its commits retire no possible part of that.
+        """
         if self.is_committed(commit):
             return False
+        lost = self.lost_commit
+        if lost is not None and not self.is_committed(lost) and self._is_retired(lost):
+            return commit.history == lost.history or not self._is_retired(commit)
+        return not self._is_retired(commit)
+
+    def _is_retired(self, commit: ProvedCommit) -> bool:
         digests = self._context.log.summarize_commits().retired_digests
-        return not (
+        return (
             is_retired(commit.history, get_history(self.get_own_commit()))
             or commit.checkpoint.recovery_digest in digests
         )
