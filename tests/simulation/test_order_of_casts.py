@@ -149,3 +149,19 @@ def test_later_cast_is_counted_by_peers_after_a_restart_of_all_servers(election)
     election.world.run_for(5)
     wait_for_receipts(election, [later_device, *election.add_devices(15, rtt_ms=70)], timeout_s=10)
     assert get_counted_digest(election) in later_device.commitment_digests
+
+
+def test_proof_of_a_repeated_choice_has_the_caveat(election, proofs):
+    """K820: another device's cast, made between the two, replaces the reused deposit."""
+    first_device = deposit_and_leave(election)
+    election.world.run_for(3)
+    second_device = add_cast(election)
+    election.world.run_for(5)
+    assert proofs.pop(id(first_device.store)).is_sole_ballot
+    election.cast_again([first_device])
+    election.wait_until(lambda: id(first_device.store) in proofs, 10, "second proof")
+    election._tasks[first_device].cancel()  # The member leaves.
+    election.world.run_for(3)
+    wait_for_receipts(election, [second_device, *election.add_devices(15, rtt_ms=70)], timeout_s=10)
+    assert get_counted_digest(election) in second_device.commitment_digests
+    assert not proofs[id(first_device.store)].is_sole_ballot

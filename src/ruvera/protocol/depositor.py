@@ -238,6 +238,9 @@ class Depositor:
         state, attempt = self._state, self._state.attempt
         if state.deposit_count > 1:
             return True
+        # Another device's cast may follow the deposit, and still precede the repeated choice.
+        if state.is_deposit_reused and not proven.is_final:
+            return True
         if attempt is None or attempt.seat is None:
             return proven.cluster_id is not None
         is_earlier_seat = compute_commitment_digest(attempt.join.ballot) not in state.cast_digests

@@ -231,6 +231,7 @@ class Device:
         if slots is not None and slots != self._decrypt_choice():
             state.erase_cast()
             state.encrypted_choice, state.cast_digests = self._cipher.encrypt(slots), ()
+        state.is_deposit_reused |= choice is not None and state.deposit is not None
         self._clock.start_cast(is_resumed=choice is None)
         self._tracker.is_casting = True
         # Only a Welcome can show whether a voter who began after the closing time is too late.

@@ -64,6 +64,7 @@ class DeviceState(Struct):
     that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
     `earlier_deposit` is that of an ended cast. It may be the last copy of a deposit in the ledger.
     `preceding_deposit_digest` names a deposit that is known to be older than the current cast.
+    `is_deposit_reused` is true if the member has confirmed the same choice again since `deposit`.
     """
 
     version: int
@@ -87,6 +88,7 @@ class DeviceState(Struct):
     is_exclusive: bool = False
     earlier_deposit: Deposit | None = None
     preceding_deposit_digest: bytes | None = None
+    is_deposit_reused: bool = False
 
     def archive_receipt(self) -> None:
         """Move `receipt` to `earlier_receipt`, and count its sum once as an exposure."""
@@ -102,6 +104,7 @@ class DeviceState(Struct):
         """
         self.cast_at_s, self.encrypted_choice = None, b""
         self.deposit, self.earlier_deposit = None, self.earlier_deposit or self.deposit
+        self.is_deposit_reused = False
         if self.attempt is not None and self.attempt.seat is None:
             self.attempt = None
 
