@@ -21,11 +21,16 @@ export class CastClock {
     this.#castStartedMs = performance.now() - castAgeMs;
   }
 
-  /** Starts the deadline at `timeMs`, on the clock of `performance.now`. */
-  startCast(timeMs: number): void {
+  /**
+   * Starts the deadline at `timeMs`, on the clock of `performance.now`.
+   *
+   * `wallTimeMs` is the same instant by `Date.now`, which also counts a sleep since then.
+   */
+  startCast(timeMs = performance.now(), wallTimeMs = Date.now()): void {
+    const castAtMs = Date.now() - (performance.now() - timeMs);
     this.#castStartedMs = timeMs;
-    this.#chosenAtMs = Date.now() - (performance.now() - timeMs);
-    this.state.cast_at_s = this.#chosenAtMs / 1000;
+    this.#chosenAtMs = Math.min(wallTimeMs, castAtMs);
+    this.state.cast_at_s = castAtMs / 1000;
   }
 
   /**

@@ -69,10 +69,11 @@ const EXCLUSIVE_REQUEST: DepositRequest = {
   listedDeposit: null,
 };
 
-/** The click that confirmed a choice. `timeMs` is on the clock of `performance.now`. */
+/** The click that confirmed a choice, at `timeMs` by `performance.now`, and by `Date.now`. */
 export interface Confirmation {
   castId: string;
   timeMs: number;
+  wallTimeMs: number;
 }
 
 /**
@@ -271,7 +272,7 @@ export class Device {
     this.#tracker.slotValues = slotValues;
     this.#tracker.isActive = true;
     this.#claims.clear(); // An earlier refusal may no longer hold.
-    this.#tracker.clock.startCast(confirmation?.timeMs ?? performance.now());
+    this.#tracker.clock.startCast(confirmation?.timeMs, confirmation?.wallTimeMs);
     // Only a Welcome can show whether a voter who began after the closing time is too late.
     if (this.hasBegunInTime()) await this.#startAttempt();
     return { state: encodeDeviceState(state) };

@@ -50,12 +50,12 @@ export class VoterRunner {
   }
 
   cast(answers: Answers, castId: string): Promise<SessionView | null> {
-    const timeMs = performance.now();
+    const confirmation = { castId, timeMs: performance.now(), wallTimeMs: Date.now() };
     this.confirmedCastId = castId;
     this.#castDigests.set(castId, new Set());
     this.#wasSuperseded = false;
-    const task: Task = (options) => this.client.cast(answers, options, { castId, timeMs });
-    return this.#runTask(timeMs, task, { hasChoice: true });
+    const task: Task = (options) => this.client.cast(answers, options, confirmation);
+    return this.#runTask(confirmation.timeMs, task, { hasChoice: true });
   }
 
   /** Finishes what the stored state has begun. The wait for the lock counts from `startMs`. */

@@ -461,7 +461,8 @@ test("a cast without a connection stores its time again after a clock step", asy
 test("the wait for another tab counts toward the deadline", async () => {
   isReachable = () => false;
   await loadClient();
-  const result = client.cast([[1]], options, { castId: "", timeMs: performance.now() - 280_000 });
+  const times = { timeMs: performance.now() - 280_000, wallTimeMs: Date.now() - 280_000 };
+  const result = client.cast([[1]], options, { castId: "", ...times });
   expect(await waitForResult(result, 100)).toEqual({ reason: "no_receipt" });
   expect(Date.now()).toBeLessThan(20_000);
 });
