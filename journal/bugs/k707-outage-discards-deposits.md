@@ -12,3 +12,20 @@ The recorder accepts every deposit that was requested. While it has 40 batches, 
 **Tests.** The first three of `tests/simulation/test_deposit_ownership.py`.
 
 **Cost.** In an outage, a gateway repeats up to four uploads every 8 s for as long as it lasts. A full gateway can exceed its limit by the requests that are outstanding, which is at most one for each session.
+
+## A write discarded an unread deposit
+
+After that fix, one run of the tester's script still lost 3 of 149 deposits, which never reached the ledger.
+
+**Cause.** A device that leaves resets its connection. If a stalled server then wrote a heartbeat or a redirect before it read, the write failed, and the transport closed the socket with the deposit still in its receive queue.
+The simulation has no such socket. This loss repeats on real sockets, but that run's log cannot show that it explains those three.
+
+**Fix.** A server writes nothing to a device's socket that is reset and has unread data. The event loop then reads it.
+
+**Wrong guess.** The client's abort loses no frame that it has just sent on loopback, with asyncio or uvloop.
+
+**Test.** `tests/server/test_device_reset.py`.
+
+**Cost.** One `getsockopt` for each write to a device.
+
+**What remains.** The check needs Linux, and misses a reset that arrives between it and the write.

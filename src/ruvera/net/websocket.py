@@ -1,6 +1,7 @@
 """The picows protocol that both ends of a device connection attach to their own TLS transport."""
 
 import asyncio
+import socket
 from collections.abc import Callable, Iterable, Mapping
 
 from picows import WSAutoPingStrategy, WSListener, WSUpgradeResponseWithListener
@@ -9,6 +10,8 @@ from picows import WSAutoPingStrategy, WSListener, WSUpgradeResponseWithListener
 # upgrade, and its server cannot share a port or refuse connections before TLS. pyproject.toml pins
 # the version for this import.
 from picows.picows import WSProtocol  # type: ignore[attr-defined]
+
+from ruvera.net.tcp_options import is_reset_with_unread_data
 
 
 class _NullLogger:
@@ -43,11 +46,13 @@ class CoalescingTransport:
     """A TLS transport as picows sees it.
 
     Data that is written while `is_buffering` shares one record and packet with the next write.
+    If `tcp_socket` is set, no write discards what the peer has sent before a reset.
     """
 
     def __init__(self, tls_transport: asyncio.Transport) -> None:
         self.tls_transport = tls_transport
         self.is_buffering = False
+        self.tcp_socket: socket.socket | None = None
         self.get_extra_info = _EXTRA_INFO.get
         self.get_write_buffer_size = tls_transport.get_write_buffer_size
         self.is_closing = tls_transport.is_closing
@@ -67,7 +72,10 @@ class CoalescingTransport:
     def flush(self) -> None:
         """Send the buffered data."""
         data, self._buffer = self._buffer, b""
-        if data and not self.is_closing():
+        if not data or self.is_closing():
+            return
+        # Such a write would fail, and close the socket before the event loop reads it.
+        if self.tcp_socket is None or not is_reset_with_unread_data(self.tcp_socket):
             self.tls_transport.write(data)
 
     def close(self) -> None:

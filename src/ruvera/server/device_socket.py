@@ -107,6 +107,11 @@ class DeviceProtocol(WebSocketProtocol):
         self._max_small_bytes = LARGE_CONNECTION_BYTES + endpoint.max_join_bytes
         self._received_byte_count = 0
 
+    def connection_made(self, transport: asyncio.Transport) -> None:
+        super().connection_made(transport)
+        # The last frame of a device that has left may be its deposit.
+        self.output.tcp_socket = transport.get_extra_info("socket")
+
     def handle_request(self, data: bytes) -> None:
         """Process the upgrade request `data`. The response shares a packet with the first frame."""
         self.output.is_buffering = True
