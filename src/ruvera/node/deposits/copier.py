@@ -156,7 +156,7 @@ class DepositCopier:
     def _handle_recovery(self, _index: int, _entry: Entry, verdict: Verdict) -> None:
         if verdict.is_accepted:
             self._distrust_deposits()
-            self._first_seen_s, self.is_restored = None, False
+            self._first_seen_s, self.is_restored = None, self._is_erased
             self._restore_timer.start()
 
     def _distrust_deposits(self) -> None:
