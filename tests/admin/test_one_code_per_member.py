@@ -85,6 +85,7 @@ class Model:
         if "may be the same person" in result.stderr:
             result = self.election.run_command(f"{command} --allow-similar", None, computer)
         if "state the member's address" in result.stderr:
+            assert kind == "reissue" and computer != person.issuing_computer, result.stderr
             result = self.election.run_command(f"{command} --email {person.email}", None, computer)
         codes = re.findall(r"^code: (.*)$", result.stdout, re.M)
         # This copy of the files has only learned of an addition.

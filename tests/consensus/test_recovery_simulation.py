@@ -16,6 +16,7 @@ from ruvera.consensus.startup.branch_choice import BranchChoice
 from tests.consensus.support.backups import Backup
 from tests.consensus.support.faults import use_small_limits
 from tests.consensus.support.settling import SERVER_COUNTS, commit_and_settle
+from tests.support.branch_choice import parse_branches
 from tests.support.replicas import start_cluster
 
 CONSENT_INTERVAL_S = 90
@@ -38,7 +39,8 @@ def list_other_branches(cluster, holder):
 def operate_until_live(cluster, servers, holder=None):
     """Follow the guide: consent if the start is blocked, and replace a dropped branch's disk.
 
-    The operators name the root of `holder` only if no recovery has decided between two branches.
+    The operators name the root of `holder` only if a server's status lists the branches, and no
+    recovery has decided between two of them.
     """
     world, may_discard_commits = cluster.world, len(servers) < len(cluster.indexes)
     next_consent_s = world.now_s + CONSENT_INTERVAL_S
@@ -51,11 +53,12 @@ def operate_until_live(cluster, servers, holder=None):
                 cluster.recover_servers([index], may_discard_commits)
         if world.now_s > next_consent_s:
             next_consent_s += CONSENT_INTERVAL_S
-            others = [] if holder is None else list_other_branches(cluster, holder)
+            blockers = {x: cluster.get_replica(x).describe_blocker() or "" for x in servers}
+            needs_root = holder is not None and any(map(parse_branches, blockers.values()))
+            others = list_other_branches(cluster, holder) if needs_root else []
             kept_root = cluster.get_replica(holder).checkpoint.root if others else None
             for index in servers:
-                blocker = cluster.get_replica(index).describe_blocker() or ""
-                if "contradicts" in blocker or index in others:
+                if "contradicts" in blockers[index] or index in others:
                     cluster.hosts[index].wipe_disk()
             cluster.recover_servers(servers, may_discard_commits, kept_root)
         return all(cluster.get_replica(index).is_live for index in servers)

@@ -23,17 +23,26 @@ TIMEOUT_S = 180
 MIRROR_COMMAND = "mirror --election election --data mirror"
 
 
-async def wait_for_mirror(directory, min_ballot_count=0, **expected_fields):
-    """Wait for a status file with `expected_fields` that is written after this call."""
+async def wait_for_mirror(directory, **expected_fields):
+    """Return the first status with `expected_fields` that is written after this call."""
     path = directory / "mirror/status.json"
     path.unlink(missing_ok=True)
     async with asyncio.timeout(TIMEOUT_S):
         while not (
             path.exists()
             and expected_fields.items() <= (status := json.loads(path.read_text())).items()
-            and status["ballot_count"] >= min_ballot_count
         ):
             await asyncio.sleep(0.1)
+    return status
+
+
+async def wait_for_mirrored_ballots(cluster, directory):
+    """Wait until the mirror has exactly the servers' ballots, at least VOTER_COUNT of them."""
+    async with asyncio.timeout(TIMEOUT_S), ApiClient(cluster.manifest) as api:
+        while True:
+            count = (await wait_for_mirror(directory, missing_evidence_count=0))["ballot_count"]
+            if VOTER_COUNT <= count == (await api.get_status()).ballot_count:
+                return
 
 
 async def cast_ballots(cluster):
@@ -85,7 +94,7 @@ async def test_snapshots_of_all_machines_lose_no_receipt(cluster, tmp_path):
         await start_processes(cluster.processes)
         await cluster.wait_until_open()
         await cast_ballots(cluster)
-        await wait_for_mirror(tmp_path, min_ballot_count=VOTER_COUNT, missing_evidence_count=0)
+        await wait_for_mirrored_ballots(cluster, tmp_path)
         await kill_processes(cluster)
         copy_directories(tmp_path / "backup", tmp_path)
         await start_processes(cluster.servers)

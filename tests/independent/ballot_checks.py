@@ -121,7 +121,7 @@ def is_pad_proof_valid(layout, context, sealed_pad, proof):
 def decode_draft(draft):
     """Return each member's header and ballot, and a peer cluster's commitment to their sum."""
     match msgpack.decode(draft):
-        case ["set" | "page" | "head", _, _, deposits, *_]:
+        case ["set" | "page", _, _, deposits] | ["head", _, _, deposits, _, _]:
             return [join for join, *_ in deposits], None
         case [_, _, headers, dealers, commitments]:
             members = [(headers[position - 1], ballot) for position, ballot, *_ in dealers]
@@ -131,7 +131,7 @@ def decode_draft(draft):
 def sum_ballots(layout, members, opening, remainder_point=None, page_point=None):
     """Return the violations of the (index, context, ballot) triples, and the subtotal's points.
 
-    A page has no `opening`. A head has `page_point`, the commitment to its pages' remainders.
+    `opening` is None for a page. A head has `page_point`, the commitment to its pages' remainders.
     """
     violations, pads, terms = [], [], [(1, page_point)] if page_point else []
     for voter_index, context, (commitment, validity_proof, sealed_pad, pad_proof) in members:
@@ -142,10 +142,11 @@ def sum_ballots(layout, members, opening, remainder_point=None, page_point=None)
         ciphertexts, vector = split_pad(layout, sealed_pad)
         pads.append(ciphertexts)
         terms += [(1, PublicKey(commitment)), (-1, vector)]
-    opening = decode_scalars(opening) if opening else [0] * layout.slot_count
-    opened_point = (
-        sum_products(list_vector_terms(layout, opening)) if any(opening) else remainder_point
-    )
+    if opening is None:
+        opening, opened_point = [0] * layout.slot_count, remainder_point
+    else:
+        opening = decode_scalars(opening)
+        opened_point = sum_products(list_vector_terms(layout, opening))
     if not opened_point == sum_products(terms) == (remainder_point or opened_point):
         violations.append("the completion does not open the ballots' sum")
     sums = [PublicKey.combine_keys(list(points)) for points in zip(*pads, strict=True)]
@@ -167,7 +168,7 @@ def evaluate_evidence(layout, evidence):
     ]
     match msgpack.decode(draft):
         case ["page", *_]:
-            arguments = (b"", decode_points(completion)[0])
+            arguments = (None, decode_points(completion)[0])
         case ["head", *_, page_commitments]:
             arguments = (msgpack.decode(completion)[1], None, decode_points(page_commitments)[0])
         case _:

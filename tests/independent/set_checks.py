@@ -164,6 +164,7 @@ def check_sets(history, record):
         if evidence and msgpack.decode(msgpack.decode(evidence)[0])[0] in ("page", "head"):
             yield f"entry {entry.index} counts a page or a head outside its set"
     recorded = map_recorded_deposits(record)
+    confirmed_ids = {entry.fields[1] for entry in record.list_accepted("set_confirmed")}
     for entry in record.list_subtotals()[1]:
         set_id = entry.fields[0][0]
         if not (evidence := history.evidence.get(set_id)):
@@ -172,6 +173,8 @@ def check_sets(history, record):
         digests = [compute_deposit_digest(record, deposit) for deposit in deposits]
         if set_id != compute_part_id(record, entry, draft, digests):
             yield f"the evidence of entry {entry.index} is that of another set"
+        if tag == "set" and set_id not in confirmed_ids:
+            yield f"entry {entry.index} counts a set that no trustee confirmed"
         for digest, ((header, _), is_exclusive, *_, signature) in zip(
             digests, deposits, strict=True
         ):

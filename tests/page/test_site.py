@@ -144,8 +144,14 @@ def test_earlier_translation_keeps_its_messages_and_gets_new_ones_in_english(
     warning = run_build(tmp_path, "--translation", path).stderr
     assert new_key in warning
     assert "review.submit" not in warning
-    [translation] = extract_site_data((tmp_path / "site/status.html").read_text())["translations"]
-    assert translation["messages"]["review.submit"] == "Votar"
+    site = build_site(ELECTION.manifest, expand_server_urls(ELECTION.manifest, URL_TEMPLATE))
+    english_messages = extract_site_data(site["status.html"].decode())["translations"][0][
+        "messages"
+    ]
+    for name in ("index.html", "status.html"):
+        [translation] = extract_site_data((tmp_path / "site" / name).read_text())["translations"]
+        assert translation["messages"]["review.submit"] == "Votar"
+        assert translation["messages"][new_key] == english_messages[new_key]
     assert translation["messages"]["conduct.add"] == "Members added"
 
     path.write_text(CliRunner().invoke(main, ["page", "translation", str(path)]).stdout)

@@ -1,6 +1,7 @@
 """A gateway requests every deposit after 2 s, but records fallbacks only with spare capacity."""
 
 from collections import defaultdict
+from unittest.mock import Mock
 
 import pytest
 
@@ -56,9 +57,9 @@ def send_fallbacks(election, voter_indexes):
     for voter, device in devices.items():
         requests = [item for item in device.received if isinstance(item, frames.DepositRequest)]
         assert [item.is_exclusive for item in requests] == [False]
-        device.send_frame(
-            create_test_deposit(election.configuration, key, voter, is_exclusive=False)
-        )
+        deposit = create_test_deposit(election.configuration, key, voter, is_exclusive=False)
+        election.deposits.check_frame(Mock(state_store=device), deposit)
+        device.send_frame(deposit)
     return list(devices.values())
 
 
@@ -248,6 +249,36 @@ def test_members_who_leave_a_queue_before_any_reserve_exists_are_counted(
     assert election.get_state().deposits.pending.exclusive_count >= RESERVE_SIZE
     assert not finish_election(election)
     assert election.get_state().ballot_count == 60
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_members_of_a_long_queue_are_counted_after_their_admission_under_lag(election, monkeypatch):
+    with monkeypatch.context() as patch:
+        limit_capacity(election, patch, 0)
+        devices = election.add_devices(300, spread_s=1, rtt_ms=70.0)
+        election.world.run_for(5)
+        assert election.get_state().deposits.recorded_count == RESERVE_SIZE
+    set_event_loop_lag(election, 0.05)
+    election.world.run_for(8)
+    state = election.get_state()
+    assert count_recorded_fallbacks(election) == 0
+    voter_indexes = [device.row.voter_index for device in devices]
+    assert sum(not (state.has_deposit(x) or state.get_receipt_index(x)) for x in voter_indexes) < 12
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == RESERVE_SIZE + 300
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_departed_fallbacks_of_a_congested_gateway_are_counted(election):
+    set_event_loop_lag(election, 0.05)
+    for device in send_fallbacks(election, range(100, 160)):
+        device.answers_heartbeats = False
+    election.world.run_for(60)
+    deferred_count = election.world.hosts[1].program.gateway.deferred_deposit_count
+    assert deferred_count + count_recorded_fallbacks(election) == 60
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().counts, 120, "result")
+    assert election.get_state().ballot_count == RESERVE_SIZE + 60
 
 
 @pytest.mark.usefixtures("full_reserve")

@@ -20,7 +20,7 @@ from tests.simulation.harness.recovery_steps import (
     resume_voting,
 )
 from tests.simulation.harness.reserves import replace_reserve
-from tests.simulation.harness.uncounted_voters import classify_voters
+from tests.simulation.harness.uncounted_voters import UNEXPLAINED, classify_voters
 from tests.support.amendments import sign_next_amendment
 from tests.support.decisions import create_marks
 
@@ -291,8 +291,10 @@ def test_limit_set_that_returns_after_a_waiver_takes_the_reserve_from_later_fall
     reasons = [item.reason for item in election.get_state().deposits.list_uncounted()]
     assert reasons == [UncountedReason.WAITING] * fallback_count
     causes = classify_voters(election)
-    outcomes = Counter(causes[device.row.voter_index] for device in election.devices)
-    assert outcomes == {"counted": 12, "reserve_in_dropped_set": fallback_count}
+    # The snapshots lack these deposits, and `start_recovery` resets the monitor that excuses that.
+    dropped_causes = [causes.pop(device.row.voter_index) for device in election.reserve_devices]
+    assert dropped_causes == [UNEXPLAINED] * 12
+    assert Counter(causes.values()) == {"counted": 12, "reserve_in_dropped_set": fallback_count}
 
 
 @pytest.mark.parametrize(("exclusive_count", "expected_counts"), [(9, (12, 0)), (10, (12, 13))])

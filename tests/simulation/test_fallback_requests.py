@@ -23,7 +23,7 @@ from tests.simulation.harness.recovery_steps import (
 )
 from tests.simulation.harness.reserves import delete_reserve
 from tests.simulation.harness.standing_election import StandingElection
-from tests.simulation.harness.uncounted_voters import classify_voters
+from tests.simulation.harness.uncounted_voters import UNEXPLAINED, classify_voters
 
 VOTER_COUNT = 12
 
@@ -72,8 +72,10 @@ def vote_after_a_spent_reserve(election, monkeypatch, honest_count):
     election.schedule_close()
     election.wait_until(lambda: election.get_state().counts, 120, "result")
     election.malicious_servers = frozenset([host.index])
-    outcomes = classify_voters(election).items()
-    return Counter(outcome for voter, outcome in outcomes if voter >= RESERVE_SIZE)
+    causes = classify_voters(election)
+    # No promise covers `delete_reserve`, in which all trustees report valid deposits as unusable.
+    assert [causes.pop(voter) for voter in range(RESERVE_SIZE)] == [UNEXPLAINED] * RESERVE_SIZE
+    return Counter(causes.values())
 
 
 def test_ten_members_on_honest_gateways_replace_a_spent_reserve(monkeypatch):

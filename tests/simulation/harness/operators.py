@@ -87,7 +87,9 @@ class Operators:
         """Run `ruvera recover` on every honest server."""
         logger.info("the operators consent to a recovery")
         self._election.fault_names.append("recover_ledger")
-        self._election.ledger.start_recovery()
+        # A named root continues the recovery, which must still keep the honest disks' commits.
+        if kept_root is None or not self._election.ledger.is_recovering:
+            self._election.ledger.start_recovery()
         self._last_complete_s = self._last_unblocked_s = self._world.now_s
         self._kept_root = kept_root
         for host in self._hosts:
