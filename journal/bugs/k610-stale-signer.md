@@ -20,7 +20,8 @@ These are single seeds in virtual time. Light traffic is three groups of 13 cast
 | **Renewed every 8 s, at most 10 s old** | 2.05 s | 2.06 s | 21 | 11.9 s, 18.7 s | 151 | 14,620 |
 
 With 25 servers, the renewal takes 108 messages a second in all. No variant caused a further exclusive deposit, or moved a lone voter's proof from about 2.5 s.
-The nine without a receipt are too few for a roster. Why they remained last in that run was not examined.
+The nine without a receipt are too few for a roster. That run's script was not kept, so a similar overload ran with six seeds.
+It left 1, 10, 0, 3, 2 and 7 casts without a receipt after 50 s. Each had a proven deposit in the ledger, and those five elections counted all 160.
 
 The confirmation on demand was built first. It delayed a roster of twelve past the deposit request, and two existing tests failed.
 

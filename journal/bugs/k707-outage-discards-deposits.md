@@ -24,7 +24,7 @@ The simulation has no such socket. This loss repeats on real sockets, but that r
 
 **Wrong guess.** The client's abort loses no frame that it has just sent on loopback, with asyncio or uvloop.
 
-**Test.** `tests/server/test_device_reset.py`.
+**Test.** `tests/server/test_device_reset.py`. One further run of the script, on a busy machine, lost 0 of 88.
 
 **Cost.** One `getsockopt` for each write to a device.
 
