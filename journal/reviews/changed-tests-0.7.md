@@ -146,6 +146,7 @@ No test is deleted, and no fault, limit or seed is changed. Each of these relied
 | --- | --- | --- |
 | `test_mail.py`: `test_reminders_go_to_the_list_of_non_voters`, `test_a_damaged_code_is_not_sent` | They expect exit status 1 and the member's name instead of 0. The recipients are asserted as before. | K736 |
 | `test_one_code_per_member.py`: `Model.run_amendment` | It repeats a reissue with `--email` when the command asks for the address. Seeds, actions and checks are unchanged. | K734 |
+| `test_roll_commands.py`: `test_skipped_content_is_reported` | Its exact list of notes has one more, which quotes the title. This change came after the review above. | K833 |
 | `scripted_election.py` | It also serves the election key and `POST /v1/decisions`. | For `postal count` |
 | `tests/election/test_result.py`: the case `(4, 2, 0, 4, 0)` | It expects no winner. A new test keeps the old expectation for version 4. | K744 |
 | `tests/election/test_outcome_properties.py` | It runs with the old oracle for version 4, and the new rule for version 5. `seats` may exceed the candidates. | K744, K745 |

@@ -141,6 +141,48 @@ def test_id_without_a_digit_above_the_header_is_found_on_the_roll(run_command, m
     assert "line 1: [above-header]" in mark_members(election, ["b"], 1, "a\nmember_id").stderr
 
 
+@pytest.mark.parametrize("id_format", ["Haus 1, Whg {}", "Haus 1; Whg {}", "Haus 1 | {}"])
+@pytest.mark.parametrize("header", ["member_id", "member_id,name"])
+def test_id_with_a_delimiter_above_the_header_stops_the_mark(
+    run_command, monkeypatch, id_format, header
+):
+    rows = [f'"{id_format.format(number)}"' for number in range(1, 13)]
+    election = start_election(run_command, monkeypatch, rows)
+    listed_rows = [row + "," * header.count(",") for row in rows[1:3]]
+    result = mark_members(election, listed_rows, 1, f"{rows[0]}\n{header}")
+    assert "[above-header]" in result.stderr and not election.log.postal_voters
+
+
+@pytest.mark.parametrize(
+    "line", ["A1 Amara Okafor", "Amara Okafor A1", ",Amara Okafor", "#N/A,Amara Okafor"]
+)
+def test_row_that_is_doubtful_below_the_header_is_doubtful_above_it(election, line):
+    mark_members(election, ["A3,Chen Wei", line], 1, "member_id,name")
+    result = mark_members(election, ["A3,Chen Wei"], 1, f"{line}\nmember_id,name")
+    assert "[above-header]" in result.stderr and not election.log.postal_voters
+
+
+def test_title_may_have_a_year_that_equals_an_id(run_command, monkeypatch):
+    election = start_election(run_command, monkeypatch, map(str, range(2025, 2037)))
+    result = mark_members(election, ["2026"], 0, "Postal voters 2030\nmember_id")
+    assert "line 1 is read as a title, not a member: 'Postal voters 2030'" in result.stderr
+    assert election.log.postal_voters == get_voter_indexes(election, ["2026"])
+
+
+def test_row_with_another_members_address_marks_nobody(election):
+    error = mark_members(election, ["A1,Chen@example.org"], 1, "member_id,email").stderr
+    assert "line 2: member_id 'A1' has the address 'Chen@example.org' of member_id 'A3'" in error
+    assert not election.log.postal_voters
+
+
+def test_row_may_have_a_new_shared_or_former_address(election):
+    election.run_command("amend reissue A2 --email chen@example.org")
+    election.run_command("amend reissue A3 --email other@example.org")
+    rows = ["A1,new@example.org", "A2,chen@example.org", "A3,chen@example.org"]
+    mark_members(election, rows, 0, "member_id,email", "--keep duplicate")
+    assert election.log.postal_voters == get_voter_indexes(election, ["A1", "A2", "A3"])
+
+
 def test_title_is_no_member_and_omitted_rows_are_reported(election):
     header = "Postal voters 2030,\nA4,post\nmember_id,channel"
     arguments = "--eligible channel=post --skip above-header"
@@ -199,6 +241,53 @@ def test_repeating_a_lost_batch_keeps_a_restored_reissue(election):
     assert "Lost in a recovery" in election.restore_history(FIRST).stderr
     assert "NOT marked: A1," in mark_members(election, ["A1", "A3"]).stdout
     assert election.is_working(code)
+
+
+@pytest.mark.parametrize(
+    "retained_count",
+    [
+        1,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, reason="K832: the history has no order of a restored and a lost entry"
+            ),
+        ),
+    ],
+)
+def test_repeating_a_lost_batch_marks_a_member_whose_reissue_preceded_it(election, retained_count):
+    election.run_command("amend reissue A1")
+    mark_members(election, ["A1", "A2", "A3"])
+    election.recover_ledger(retained_count)
+    election.run_command("amend remove A2", computer=SECOND)
+    assert "Lost in a recovery" in election.restore_history(FIRST).stderr
+    assert "Marked: 2 of 2" in mark_members(election, ["A1", "A3"]).stdout
+
+
+def test_restored_reissue_with_a_lower_sequence_than_the_lost_mark_is_kept(election):
+    mark_members(election, ["A2"])
+    mark_members(election, ["A3", "A4"])
+    mark_members(election, ["A1", "A5"])
+    election.recover_ledger(0)
+    election.run_command("amend remove A5", computer=SECOND)
+    code = election.get_code("amend reissue A1", computer=SECOND)
+    assert "Lost in a recovery" in election.restore_history(FIRST).stderr
+    output = mark_members(election, ["A1"]).stdout
+    assert "NOT marked: A1, who got a new code before or after a mark that a recovery" in output
+    assert election.is_working(code)
+
+
+def test_missing_deposit_is_not_reported_as_an_online_vote(election, monkeypatch):
+    flags = bytearray(election.log.index_count)
+    flags[read_voter_index(election.imported_codes["A1"])] = VotedFlag.MISSING
+
+    async def fetch_voted_flags(_api, end, start):
+        return bytes(flags[start:end])
+
+    monkeypatch.setattr("ruvera.admin.postal_voters.fetch_voted_flags", fetch_voted_flags)
+    output = mark_members(election, ["A1", "A2"]).stdout
+    assert "Already voted online: 0," in output and "NOT marked: A1, whose online ballot" in output
+    assert election.log.postal_voters == get_voter_indexes(election, ["A2"])
 
 
 def test_mark_does_not_undo_a_reissue_that_commits_meanwhile(election):

@@ -61,6 +61,7 @@ def test_skipped_content_is_reported(run_command):
     write_members('Title\nmember_id,name,flat\n\nA1,Ann,"Elm Road 1,\nFlat 3"\n')
     assert run_command("roll check members.csv --eligible all").stderr.splitlines() == [
         "Note: lines skipped above the header: 1",
+        "Note: line 1 is read as a title, not a member: 'Title'",
         "Note: blank rows skipped: 1, the first on line 3",
         "Note: too few members for an election, which needs 10",
     ]
@@ -110,6 +111,51 @@ def test_member_above_the_header_needs_a_decision(run_command, text):
     write_members(text)
     assert "line 1: [above-header]" in run_command("roll check members.csv", 1).stderr
     assert run_command("roll check members.csv --skip above-header").stdout.startswith("1 member\n")
+
+
+ID_FORMATS = ["user.{letter}", "HSB {number}", '"Haus 1, Whg {number}"', "{number}"]
+
+
+def build_member_lines(id_format, header):
+    row_format = header.replace("name", "Name {letter}").replace("email", "{letter}@example.org")
+    return [
+        row_format.replace("member_id", id_format).format(letter=letter, number=number)
+        for number, letter in enumerate("abcdefghijkl", 1001)
+    ]
+
+
+@pytest.mark.parametrize("id_format", ID_FORMATS)
+@pytest.mark.parametrize(
+    "header", ["member_id", "member_id,name", "name,member_id", "member_id,name,email"]
+)
+@pytest.mark.parametrize("leading_count", [1, 12])
+def test_every_member_above_the_header_is_named(run_command, id_format, header, leading_count):
+    lines = build_member_lines(id_format, header)
+    write_members("\n".join([*lines[:leading_count], header, *lines[leading_count:]]))
+    error = run_command("roll check members.csv", 1).stderr
+    assert error.count("[above-header]") == leading_count
+
+
+@pytest.mark.parametrize(
+    "line",
+    ["board,Ann Berg,", "board,,ann@example.org", "1;Ann Berg", "#N/A,,", ",Ann Berg,"],
+)
+def test_irregular_member_above_the_header_needs_a_decision(run_command, line):
+    header = "member_id,name,email"
+    write_members("\n".join([line, header, *build_member_lines("{number}", header)]))
+    assert "line 1: [above-header]" in run_command("roll check members.csv", 1).stderr
+
+
+@pytest.mark.parametrize("id_format", ID_FORMATS)
+@pytest.mark.parametrize("header", ["member_id,name,email", "name,member_id,email"])
+@pytest.mark.parametrize(
+    "title", ["Members", "Members of 2030", "Member list,,", "Riverside Club, member list"]
+)
+def test_title_needs_no_decision_and_is_quoted(run_command, id_format, header, title):
+    write_members("\n".join([title, ",,", header, *build_member_lines(id_format, header)]))
+    result = run_command("roll check members.csv")
+    assert result.stdout.startswith("12 members\n")
+    assert f"line 1 is read as a title, not a member: {title!r}" in result.stderr
 
 
 def test_stray_quotation_mark_does_not_merge_rows_into_the_header(run_command):

@@ -150,6 +150,23 @@ def test_winner_needs_the_share_of_the_ballots_that_are_not_blank():
     assert result.outcome.summary.endswith("6 votes were needed (more than half of the votes).")
 
 
+def test_required_count_exceeds_the_votes_of_the_none_option():
+    question = create_board_election(1, required_fraction=(1, 2))
+    result = decide_question(question, (5, 0, 0, 5, 0), 10, 10)
+    assert result.outcome.decision is Decision.NO_WINNER
+    assert result.deciding_figure.required_count == 6
+    assert result.outcome.summary.endswith(
+        'To win, 6 votes were needed (at least half of the votes, and more than "None").'
+    )
+
+
+def test_result_of_version_4_keeps_its_required_count():
+    question = create_board_election(1, required_fraction=(1, 2))
+    result = decide_question(question, (5, 0, 0, 5, 0), 10, 10, has_version_4_rules=True)
+    assert result.deciding_figure.required_count == 5
+    assert result.outcome.summary.endswith("5 votes were needed (at least half of the votes).")
+
+
 def test_share_of_the_votes_needs_countable_blank_answers():
     with pytest.raises(InputError, match="empty answers cannot be counted"):
         create_board_election(2, min_choices=0, required_fraction=(1, 2))

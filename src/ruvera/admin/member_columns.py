@@ -129,6 +129,11 @@ class NameColumns:
         ]
 
 
+def is_column_name(cell: str) -> bool:
+    """Return whether `cell` is a spelling of a column that identifies a member."""
+    return bool(find_cells([cell], "|".join([*_SPELLINGS, *_SPELLINGS.values()])))
+
+
 def read_columns(
     lines: Iterator[str], chosen_names: Mapping[str, str]
 ) -> tuple[MemberColumns, Iterator[str]]:

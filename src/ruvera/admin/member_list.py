@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from functools import cached_property
 from hashlib import sha256
+from itertools import chain
 from pathlib import Path
 from tempfile import TemporaryFile
 
@@ -33,7 +34,7 @@ _TYPICAL_ROW_BYTES = 60
 class ReadOptions:
     """The officer's statements about a file. `column_names` maps a field to its column's name.
 
-    For a list of members of an existing roll, `is_known_member` tests a cell against that roll.
+    For a list of members of an existing roll, `has_known_member` tests a line against that roll.
     The IDs then keep their number format, since the roll decides on it.
     """
 
@@ -44,7 +45,7 @@ class ReadOptions:
     eligibility_statements: Sequence[str] = ()
     date_format: str | None = None
     pads_short_rows: bool = False
-    is_known_member: Callable[[str], bool] | None = None
+    has_known_member: Callable[[str], bool] | None = None
 
 
 class MemberList:
@@ -61,6 +62,7 @@ class MemberList:
         self._lines_by_cell_count: defaultdict[int, LineSample] = defaultdict(LineSample)
         self._value_counts = {index: ValueCounts() for index in columns.unknown_indexes}
         self._errors: dict[int, str] = {}
+        self._titles: dict[int, str] = {}
 
     def __len__(self) -> int:
         return len(self.store.line_numbers) - len(self.table.skipped_lines)
@@ -96,6 +98,10 @@ class MemberList:
         notes, skipped_lines = [], sorted(self.table.skipped_lines)
         if (first_line_number := self.columns.header.first_line_number) > 1:
             notes.append(f"lines skipped above the header: {first_line_number - 1}")
+        notes += [
+            f"line {line_number} is read as a title, not a member: {title[:100]!r}"
+            for line_number, title in self._titles.items()
+        ]
         if self.columns.is_email_the_id:
             notes.append(
                 "the email address is the member_id; --column member_id=NAME names another"
@@ -120,10 +126,13 @@ class MemberList:
             keeps_decimals=keeps_decimals,
             pads_short_rows=self.options.pads_short_rows,
         )
-        self._add_batch(parser.parse_leading_lines(self.options.is_known_member))
         tasks = split_into_batches(self._read_rows(lines), KEYS_PER_TASK)
         with closing(map_in_processes(parser.parse_batch, tasks, process_count)) as batches:
-            for batch in batches:
+            # The store needs the lines in order, so the first batch gives the format of the IDs.
+            first_batch = next(batches, None) or parser.parse_batch([])
+            list_features = first_batch.lines_by_feature if first_batch.id_keys else None
+            leading_batch = parser.parse_leading_lines(list_features, self.options.has_known_member)
+            for batch in chain([leading_batch, first_batch], batches):
                 self._add_batch(batch)
                 if len(self._errors) >= MAX_LISTED_ROWS:
                     break
@@ -157,6 +166,7 @@ class MemberList:
 
     def _add_batch(self, batch: RowBatch) -> None:
         self._errors.update(batch.errors)
+        self._titles.update(batch.titles)
         self.table.add_batch(batch)
         self.eligibility.merge_counts(batch.eligibility)
         for index, counts in batch.value_counts.items():
@@ -189,7 +199,7 @@ class MemberList:
 def open_member_list(path: Path, options: ReadOptions) -> Iterator[MemberList]:
     """Yield the members in `path`, or raise an InputError that lists faulty or flagged lines."""
     check_csv_file(path)
-    encoding, keeps_decimals = options.encoding, options.is_known_member is not None
+    encoding, keeps_decimals = options.encoding, options.has_known_member is not None
     with TemporaryFile() as stream:
         try:
             try:

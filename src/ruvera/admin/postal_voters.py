@@ -29,6 +29,7 @@ from ruvera.election.amendments import (
 )
 from ruvera.election.credentials import has_valid_checksum
 from ruvera.errors import InputError
+from ruvera.text.csv_input import split_at_delimiters
 
 # Halving reaches a single voter after 11 rejections.
 MAX_REJECTION_COUNT = 20
@@ -40,7 +41,7 @@ def open_postal_list(path: Path, options: ReadOptions, codes: CodesFile) -> Iter
     options = replace(
         options,
         case_sensitive_ids=bool(codes.identity_rule.case_sensitive_ids),
-        is_known_member=lambda cell: any(codes.find_near_matches(cell)),
+        has_known_member=lambda line: _has_known_member(codes, line),
     )
     with open_member_list(path, options) as members:
         if members.columns.is_email_the_id and not codes.is_email_the_id:
@@ -57,12 +58,27 @@ def open_postal_list(path: Path, options: ReadOptions, codes: CodesFile) -> Iter
         yield members
 
 
+def _has_known_member(codes: CodesFile, line: str) -> bool:
+    """Return whether a cell or a word of `line` is an ID or an address in `codes`.
+
+    A year in a title may equal an ID, so a word after the first also needs that member's name.
+    """
+    words = line.split()
+    cells = [*split_at_delimiters(line), *words[:1]]
+    return any(any(codes.find_near_matches(cell)) for cell in cells) or any(
+        row.member.name and _is_same_name(row.member.name, line)
+        for word in set(words[1:])
+        for row in codes.find_near_matches(word)
+    )
+
+
 def find_listed_members(
     path: Path, members: MemberList, codes: CodesFile, log: AmendmentLog
 ) -> dict[int, CodeRow]:
     """Return the row of each of `members`, the list at `path`, by voter index.
 
-    Raise an InputError that names the lines of those who are no members, or have another name.
+    Raise an InputError that names the lines of those who are no members, have another name, or
+    have the address of another member.
     """
     listed = [(line, decode_row(data).member) for line, data in members.iterate_encoded_rows()]
     rows_by_id = _find_rows_by_id(codes, [member.member_id for _, member in listed])
@@ -78,10 +94,23 @@ def find_listed_members(
             errors.append((*item, "was removed, or its addition is not in the ledger"))
         elif not _is_same_name(member.name, row.member.name):
             errors.append((*item, f"has the name {member.name!r}, expected {row.member.name!r}"))
+        elif (owner_id := _find_other_address_owner(codes, row, member.email)) is not None:
+            errors.append((*item, f"has the address {member.email!r} of member_id {owner_id!r}"))
         else:
             rows[index] = row
     check_listed_members(path, errors)
     return rows
+
+
+def _find_other_address_owner(codes: CodesFile, row: CodeRow, address: str) -> str | None:
+    """Return the ID of a member with `address`, unless the member of `row` has or had it."""
+    address = address.casefold()
+    if not address or any(
+        item.member.email.casefold() == address for item in row.iterate_versions()
+    ):
+        return None
+    members = (item.member for item in codes.find_near_matches(address))
+    return next((item.member_id for item in members if item.email.casefold() == address), None)
 
 
 def _find_rows_by_id(codes: CodesFile, member_ids: Sequence[str]) -> dict[str, CodeRow | None]:
@@ -101,19 +130,26 @@ def _find_rows_by_id(codes: CodesFile, member_ids: Sequence[str]) -> dict[str, C
 
 
 def select_cleared_voters(session: AmendmentSession, rows: Mapping[int, CodeRow]) -> set[int]:
-    """Return the voters of `rows` whose mark a later amendment of that member has cleared."""
+    """Return the voters of `rows` whose mark a later amendment of that member may have cleared."""
     log = session.log
-    # A recovery can lose a batch of marks, and still restore the reissue that followed it.
-    lost_marks = (item for item in session.document.lost if item.kind is AmendmentKind.POSTAL)
-    lost_voters = {voter for item in lost_marks for voter in item.list_voters()}
+    # A recovery can lose a batch of marks, and still restore the reissue that followed it. That
+    # changes its sequence number, so only the amendments that no recovery dropped can be ordered.
+    retained_count = min((item.amendment_count for item in session.recovery.recoveries), default=0)
+    preceding_counts = {
+        voter: min(item.sequence - 1, retained_count)
+        for item in session.document.lost
+        if item.kind is AmendmentKind.POSTAL
+        for voter in item.list_voters()
+    }
 
     def is_cleared(voter: int) -> bool:
         # A member who was removed and added again has had several voter indexes.
         versions = rows[voter].iterate_versions()
         indexes = {row.voter_index for row in versions if row.is_granted(log)}
-        kinds = {item.kind for index in indexes for item in log.get_history(index)}
+        history = (item for index in indexes for item in log.get_history(index))
+        kinds = {item.kind for item in history if item.sequence > preceding_counts.get(voter, 0)}
         return AmendmentKind.POSTAL in kinds or (
-            voter in lost_voters and AmendmentKind.REISSUE in kinds
+            voter in preceding_counts and AmendmentKind.REISSUE in kinds
         )
 
     return set(filter(is_cleared, log.select_amended_voters(rows) - log.postal_voters))

@@ -4,7 +4,7 @@ import csv
 import re
 from array import array
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from copy import deepcopy
 from functools import partial
 
@@ -17,7 +17,7 @@ from ruvera.admin.member import (
     is_rounded_id,
     validate_member,
 )
-from ruvera.admin.member_columns import MemberColumns
+from ruvera.admin.member_columns import MemberColumns, is_column_name
 from ruvera.admin.row_store import LineSample, MemberRow
 from ruvera.admin.row_warnings import RowWarning
 from ruvera.admin.total_rows import TotalCandidate, describe_total_candidate
@@ -73,6 +73,7 @@ class RowBatch:
         self.line_numbers = array("I")
         self.encoded_rows: list[bytes] = []
         self.warnings: dict[int, list[RowWarning]] = {}
+        self.titles: dict[int, str] = {}
         self.id_keys: list[int] = []
         self.address_keys: list[int] = []
         self.total_candidates: list[TotalCandidate | None] = []
@@ -115,24 +116,55 @@ class RowParser:
         batch.address_keys.sort()
         return batch
 
-    def parse_leading_lines(self, is_known_member: Callable[[str], bool] | None) -> RowBatch:
-        """Flag each line above the header that may be a member's row. The others are titles."""
+    def parse_leading_lines(
+        self, list_features: Collection[str] | None, has_known_member: Callable[[str], bool] | None
+    ) -> RowBatch:
+        """Flag each line above the header unless it is a title, and `has_known_member` is false.
+
+        `list_features` are the keys of `lines_by_feature` for the rows below the header, if any.
+        """
         batch, header = RowBatch(deepcopy(self._eligibility)), self._header
         for line_number, line in enumerate(self._columns.leading_lines, 1):
             cells = next(csv.reader([line], delimiter=header.delimiter, skipinitialspace=True))
             row = MemberRow(*self._columns.split_row(cells))
-            member_id = row.member.member_id
-            has_id = is_email_address(member_id) or not (
-                self._columns.is_email_the_id or _list_id_features(member_id)
-            )
-            if has_id or (is_known_member and any(map(is_known_member, split_at_delimiters(line)))):
+            if not self._is_title(line, cells, row.member, list_features) or (
+                has_known_member and has_known_member(line)
+            ):
                 description = (
                     f"{line.strip()[:100]!r} may be a member, but is above the header on line "
                     f"{header.first_line_number}; move the header above all members"
                 )
                 warning = RowWarning("above-header", description, is_certain=True)
                 self._add_row(batch, line_number, row, [warning])
+            elif "".join(cells).strip():
+                batch.titles[line_number] = line.strip()
         return batch
+
+    def _is_title(
+        self, line: str, cells: list[str], member: Member, list_features: Collection[str] | None
+    ) -> bool:
+        """Return whether `line`, which parses as `cells` and `member`, has no field of a member."""
+        member_id = member.member_id
+        if is_column_name(member_id):
+            return True
+        if any(map(is_email_address, [*cells, *split_at_delimiters(line)])):
+            return False
+        is_complete = self._pads_short_rows or len(cells) >= self._columns.named_count
+        # A spreadsheet stores a title in the first cell, whichever column that is.
+        has_later_cell = bool("".join(cells[1:]).strip())
+        has_name = has_later_cell and _find_letter(member.name) and not is_column_name(member.name)
+        if (is_complete and has_name) or _MISSING_VALUE_PATTERN.fullmatch(member_id):
+            return False
+        if self._columns.is_email_the_id or not member_id:
+            return True
+        # A row with another delimiter parses as one cell, which starts with its ID.
+        if not all(map(_list_id_features, [member_id, *split_at_delimiters(member_id)[:1]])):
+            return False
+        # Without a row below the header, the IDs may have any format.
+        has_list_format = list_features is None or all(
+            item in list_features for item in _list_id_features(member_id)
+        )
+        return not (has_list_format and (is_complete or has_later_cell))
 
     def _parse_row(
         self, batch: RowBatch, line_number: int, last_line_number: int, cells: list[str], line: str

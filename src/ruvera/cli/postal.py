@@ -38,7 +38,7 @@ from ruvera.client.api import ApiClient
 from ruvera.client.decisions import fetch_decision_status, submit_decision
 from ruvera.client.resumption import fetch_awaited_recovery
 from ruvera.election import paper
-from ruvera.election.amendments import AmendmentLog
+from ruvera.election.amendments import AmendmentKind, AmendmentLog
 from ruvera.election.decision_entries import (
     PaperCounted,
     compute_decision_digest,
@@ -136,15 +136,27 @@ def mark_voters(
         f"Marked: {marked_count:,} of {format_count(len(rows), 'listed member')}. "
         f"The election has {format_count(len(session.log.postal_voters), 'postal voter')}."
     )
+    missing_voters = [voter for voter, flag in online_flags.items() if flag == VotedFlag.MISSING]
     click.echo(
-        f"Already voted online: {len(online_flags):,}, listed in {output_path}. Set their paper "
-        "ballots aside unopened."
+        f"Already voted online: {len(online_flags) - len(missing_voters):,}, listed in "
+        f"{output_path}. Set their paper ballots aside unopened."
     )
+    for voter in sorted(missing_voters):
+        print_line(
+            f"NOT marked: {rows[voter].member.member_id}, whose online ballot was deposited, but "
+            "the servers have not found it. Keep the paper ballot unopened, and ask the member to "
+            "vote online again. If the deposit is deleted, repeating this command marks the member."
+        )
+    lost_marks = (item for item in session.document.lost if item.kind is AmendmentKind.POSTAL)
+    lost_voters = {voter for item in lost_marks for voter in item.list_voters()}
     for voter in sorted(cleared_voters - online_flags.keys() - session.log.postal_voters):
         member_id = rows[voter].member.member_id
+        order = "after an earlier mark"
+        if voter in lost_voters:
+            order = "before or after a mark that a recovery lost"
         print_line(
-            f"NOT marked: {member_id}, who got a new code after an earlier mark. Do not count this "
-            f"member's paper ballot, or disable that code with --mark-again {member_id!r}."
+            f"NOT marked: {member_id}, who got a new code {order}. Do not count this member's "
+            f"paper ballot, or disable that code with --mark-again {member_id!r}."
         )
 
 

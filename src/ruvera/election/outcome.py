@@ -147,7 +147,8 @@ def _decide_motion(
     elif is_tie:
         details = f"{_describe_figure(question, figure)} (decided by the tie rule)."
     else:
-        details = f"{_describe_figure(question, figure)}; {_describe_requirement(rules, figure)}."
+        requirement = _describe_requirement(question, figure)
+        details = f"{_describe_figure(question, figure)}; {requirement}."
     if figure.count < required_count:
         summary = f"The motion was rejected: {details}"
         return figure, ElectionOutcome(Decision.REJECTED, None, summary)
@@ -161,11 +162,10 @@ def _decide_choice(
     rules = question.rules
     required_count = rules.compute_required_count(base_count)
     options = [option for option in range(len(counts)) if option not in rules.abstention_options]
-    min_count = required_count
     if rules.none_option is not None and not has_version_4_rules:
-        min_count = max(min_count, counts[rules.none_option] + 1)
+        required_count = max(required_count, counts[rules.none_option] + 1)
     winners, tied_options = _fill_seats(
-        rules, {option: counts[option] for option in options if counts[option] >= min_count}
+        rules, {option: counts[option] for option in options if counts[option] >= required_count}
     )
     highest_count = max(counts[option] for option in options)
     leaders = tuple(option for option in options if counts[option] == highest_count)
@@ -224,7 +224,7 @@ def _summarize_choice(
     elif len(winners) < rules.seats:
         sentences.append(f"Left vacant: {remaining_seats}.")
     if rules.threshold is not None:
-        sentences.append(f"To win, {_describe_requirement(rules, figure)}.")
+        sentences.append(f"To win, {_describe_requirement(question, figure)}.")
     return " ".join(sentences)
 
 
@@ -248,7 +248,12 @@ def _describe_figure(question: Question, figure: DecidingFigure) -> str:
     return f"{labels} {verb} {_format_share(question, figure)}{suffix}"
 
 
-def _describe_requirement(rules: Rules, figure: DecidingFigure) -> str:
+def _describe_requirement(question: Question, figure: DecidingFigure) -> str:
+    rules = question.rules
+    rule_text = describe_threshold(rules)
+    threshold_count = rules.compute_required_count(figure.vote_count)
+    if rules.none_option is not None and figure.required_count > threshold_count:
+        rule_text += f", and more than {_join_labels(question, [rules.none_option])}"
     votes = format_count(figure.required_count, "vote")
     verb = "was" if figure.required_count == 1 else "were"
-    return f"{votes} {verb} needed ({describe_threshold(rules)})"
+    return f"{votes} {verb} needed ({rule_text})"

@@ -94,8 +94,14 @@ def find_header(
 
 
 def split_at_delimiters(line: str) -> list[str]:
-    """Return the non-empty cells of `line` under any delimiter, without quotation marks."""
-    return [cell for item in re.split(f"[{_DELIMITERS}]", line) if (cell := item.strip(' "\r\n'))]
+    """Return the non-empty cells of `line` under any delimiter, without quotation marks.
+
+    The first cells ignore quoting. The others are those of each delimiter, so may contain another.
+    """
+    cells = re.split(f"[{_DELIMITERS}]", line)
+    for delimiter in _DELIMITERS:
+        cells += next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+    return list(dict.fromkeys(cell for item in cells if (cell := item.strip(' "\r\n'))))
 
 
 def _read_records(lines: list[str], delimiter: str) -> Iterator[Header]:
