@@ -197,3 +197,50 @@ def test_locked_entries_that_the_log_replaced_are_exported(ledger, write_directo
     write_directory("a", [*ledger.log[:15], OTHER_ENTRY], 15, replaced=ledger.log[15:17])
     run_command(f"{EXPORT} a")
     assert (list_indexes("unconfirmed/1"), list_indexes("unconfirmed/2")) == ([15], [15, 16])
+
+
+def write_recovered_directory(ledger, write_directory):
+    recovery = (encode_entry(Recovered(7, 16, (), bytes(32))), encode_verdict(Verdict()))
+    log = [*ledger.log[:15], OTHER_ENTRY, recovery]
+    write_directory("recovered", log, len(log), term=7)
+
+
+def test_recovery_retires_no_closed_branch(ledger, write_directory):
+    """K810."""
+    write_recovered_directory(ledger, write_directory)
+    write_directory("closed", ledger.log, len(ledger.log))
+    assert "prove a rollback" in run_command(f"{EXPORT} recovered closed", 3).output
+    assert len(list_indexes(".")) == len(ledger.log)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K810")
+def test_branch_that_began_after_a_recovery_needs_a_root(ledger, write_directory):
+    """The recovery had no knowledge of `later`, but its entry cannot name what it dropped."""
+    write_recovered_directory(ledger, write_directory)
+    write_directory("later", ledger.log[:19], 19, term=9)
+    output = run_command(f"{EXPORT} recovered later --without-result", 1).output
+    assert "Pass --keep ROOT" in output
+
+
+@pytest.fixture
+def outdated_mirror(ledger, write_directory):
+    """The directory `mirror` has the result, and the saved checkpoint has one further entry."""
+    write_directory("mirror", ledger.log, len(ledger.log))
+    tree = MerkleTree(hash_ledger_leaf(*entry) for entry in (*ledger.log, OTHER_ENTRY))
+    checkpoint = sign_checkpoint(ledger.election, 7, tree.size, tree.get_root(tree.size))
+    path = Path(f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json")
+    path.write_bytes(encode_json_document(checkpoint))
+
+
+@pytest.mark.usefixtures("outdated_mirror")
+def test_remedy_for_a_record_that_ends_before_the_saved_checkpoint_works(ledger, write_directory):
+    """K812."""
+    assert "a server's latest data directory" in run_command(f"{EXPORT} mirror", 3).output
+    write_directory("server", [*ledger.log, OTHER_ENTRY], len(ledger.log) + 1, term=7)
+    run_command("export --election election --output complete --data mirror server")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K812")
+@pytest.mark.usefixtures("outdated_mirror")
+def test_entries_after_the_result_are_no_sign_of_a_rollback():
+    run_command(f"{EXPORT} mirror")

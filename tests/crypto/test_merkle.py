@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from ruvera.crypto.merkle import MerkleTree, hash_leaf, verify_inclusion
+from ruvera.crypto.merkle import MerkleTree, extract_inclusion_proof, hash_leaf, verify_inclusion
 from ruvera.errors import VerificationError
 from tests.support.strategies import reproducible, rngs
 
@@ -106,3 +106,14 @@ def test_invalid_arguments_are_rejected():
         reopen_tree(tree).append(LEAVES[3])
     with pytest.raises(VerificationError, match="needs 128 bytes"):
         MerkleTree.from_levels(bytes(96), 3, 32)
+
+
+def test_inclusion_proof_is_extracted_from_the_multiproof_of_each_suffix():
+    tree = MerkleTree(LEAVES)
+    for size in range(1, len(LEAVES) + 1):
+        for first_index in range(size):
+            leaves = dict(enumerate(LEAVES[first_index:size], first_index))
+            multiproof = tree.prove_leaves(leaves, size)
+            for index in leaves:
+                proof = extract_inclusion_proof(leaves, size, multiproof, index)
+                assert proof == tree.prove_inclusion(index, size)

@@ -399,3 +399,88 @@ def test_branch_that_began_after_a_recovery_is_not_retired_by_it(election, empty
     branches = election.list_branches()
     assert election.keep_branch(find_branch(branches, BALLOT_COUNT), branches)
     assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+@pytest.mark.parametrize("names_root", [True, False])
+def test_recovery_drops_no_close_that_only_one_key_directory_proves(election, names_root):
+    """K811."""
+    election.mirrors[0].crash()
+    snapshots = election.create_snapshots()
+    election.cast_ballots()
+    counts = close_election(election)
+    closed_disk, *key_directory = election.create_snapshots()[0]
+    for trustee in election.trustees:
+        trustee.crash()
+    election.roll_back(snapshots)
+    root = election.list_replicas()[1].checkpoint.root
+    election.empty_directories([0])
+    election.key_stores[0].record, election.key_stores[0].segments = key_directory
+    consent = DISCARD_AND_WAIVER._replace(kept_root=root if names_root else None)
+    assert not election.try_recovery(consent)
+    assert "lacks a signed close" in election.list_replicas()[1].describe_blocker()
+    election.stop_servers()
+    election.world.hosts[0].restore_disk(closed_disk)
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    root = next(item.root for item in election.list_branches(1) if "closed" in item.notes)
+    election.empty_directories(range(1, 5))
+    is_recovered = election.try_recovery(DISCARD_AND_WAIVER._replace(kept_root=root))
+    assert is_recovered, describe_blocker(election)
+    assert election.get_state().counts == counts
+
+
+def test_status_names_each_option_that_the_loss_of_all_disks_needs(election):
+    """K813. The servers fetch the mirror's copy, and are then listed as its holders."""
+    (mirror,) = election.mirrors
+    election.cast_ballots()
+    mirror.crash()
+    election.advance_term()
+    election.empty_directories()
+    mirror.start()
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    (branch,) = election.list_branches()
+    assert branch.has_holder("server")
+    assert "Add --discard-unavailable-commits in any case" in describe_blocker(election)
+    assert election.try_recovery(DISCARD_AND_WAIVER._replace(kept_root=branch.root))
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+def start_branch_after_recovery(election):
+    """Roll back to before a recovery, and cast ballots. Return the recovered snapshots."""
+    snapshots, (mirror,) = election.create_snapshots(), election.mirrors
+    mirror.crash()
+    assert election.try_recovery(WAIVER)
+    election.world.run_for(5)  # A server stores its checkpoint every 4 s.
+    recovered_snapshots = election.create_snapshots()
+    election.roll_back(snapshots)
+    mirror.host.wipe_disk()
+    mirror.start()
+    election.cast_ballots()
+    return recovered_snapshots
+
+
+def restore_both_directories(election, snapshots):
+    restore_disks(election, snapshots)
+    for store, (_, record, segments) in zip(election.key_stores, snapshots, strict=True):
+        store.record, store.segments = record, segments
+
+
+def test_recovery_retires_no_closed_branch(election):
+    """K810."""
+    recovered_snapshots = start_branch_after_recovery(election)
+    counts = close_election(election)
+    for trustee in election.trustees:
+        trustee.crash()
+    restore_both_directories(election, recovered_snapshots)
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    root = next(item.root for item in election.list_branches() if "closed" in item.notes)
+    election.empty_directories()
+    is_recovered = election.try_recovery(DISCARD_AND_WAIVER._replace(kept_root=root))
+    assert is_recovered, describe_blocker(election)
+    assert election.get_state().counts == counts
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K810")
+def test_recovered_key_directories_retire_no_branch_that_began_later(election):
+    restore_both_directories(election, start_branch_after_recovery(election))
+    if election.try_recovery(DISCARD_AND_WAIVER):
+        pytest.fail(f"the recovery dropped {BALLOT_COUNT} ballots without a named root")

@@ -27,7 +27,12 @@ class _Summary(NamedTuple):
     is_closed: bool
 
     def has_retired(self, other: "_Summary") -> bool:
-        """A branch that reports the loss of this one's recoveries began after them."""
+        """A branch that reports the loss of this one's recoveries began after them.
+
+        A branch without a close retires none that has one.
+        """
+        if other.is_closed and not self.is_closed:
+            return False
         is_reported = other is not self and other.get_digest() in self.retired_digests
         is_later = self.get_digest() in other.reported_digests
         return is_reported or (is_retired(other.history, self.history) and not is_later)

@@ -43,14 +43,16 @@ class SavedCheckpoint(NamedTuple):
         """Whether a rollback is proved, or the file could not rule one out."""
         return self.is_rollback or self.is_unchecked or self.is_damaged or self.has_read_error
 
-    def print_warning(self) -> None:
+    def print_warning(
+        self, remedy: str = "Start a quorum of the servers, and repeat this command."
+    ) -> None:
         """Say if `checkpoint` proves a rollback, or could not be compared."""
         if self.is_rollback:
             print_line(f"Warning: by {self.path}, {ROLLBACK_MESSAGE}", err=True)
         elif self.is_unchecked:
             print_line(
                 f"Warning: {self.path} could not be compared with the ledger, so a rollback is not "
-                "ruled out. Start a quorum of the servers, and repeat this command.",
+                f"ruled out. {remedy}",
                 err=True,
             )
 

@@ -135,6 +135,9 @@ def _check_record(saved: SavedCheckpoint, directory: Path) -> None:
             )
         if saved.is_unchecked:
             saved = saved._replace(status=status)
-            saved.print_warning()
+            saved.print_warning(
+                "The record may end before it. Export from a running quorum of the servers, or "
+                "with --data and a server's latest data directory."
+            )
     if saved.is_defect:
         click.get_current_context().exit(DEFECT_EXIT_CODE)

@@ -13,7 +13,7 @@ from ruvera.consensus.messages import CopySummary, ProvedCommit, ProvedRecovery
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.rejoin import is_recorded_recovery
 from ruvera.crypto.merkle import verify_inclusion
-from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
 from ruvera.election.decision_entries import ElectionCancelled
 from ruvera.election.entries import ElectionClosed, decode_verdict, try_decode_entry
 from ruvera.election.manifest import Manifest
@@ -38,6 +38,12 @@ def summarize_copy(log: Log) -> CopySummary:
     return CopySummary(
         ballot_count, None if closed_index is None else log.prove_entry(closed_index)
     )
+
+
+def is_accepted_close(payload: bytes, verdict: bytes) -> bool:
+    """Return whether `payload` is a close or a cancellation, and `verdict` accepts it."""
+    is_close = isinstance(try_decode_entry(payload), ElectionClosed | ElectionCancelled)
+    return is_close and decode_verdict(verdict).is_accepted
 
 
 def is_retired(history: frozenset[bytes] | None, other: frozenset[bytes] | None) -> bool:
@@ -102,10 +108,17 @@ class CommitVerifier:
 
     def verify_summary(self, commit: ProvedCommit, summary: CopySummary) -> None:
         """Require that the verified `commit` includes the close in `summary`, if that has one."""
-        if (item := summary.close) is None:
-            return
-        checkpoint, leaf_hash = commit.checkpoint, hash_ledger_leaf(item.payload, item.verdict)
-        verify_inclusion(leaf_hash, item.index, checkpoint.size, item.proof, checkpoint.root)
-        is_close = isinstance(try_decode_entry(item.payload), ElectionClosed | ElectionCancelled)
-        if not is_close or not decode_verdict(item.verdict).is_accepted:
-            raise VerificationError(f"entry {item.index} is no accepted close or cancellation")
+        if summary.close is not None:
+            _verify_close_inclusion(summary.close, commit.checkpoint)
+
+    def verify_close(self, close: ProvenEntry) -> None:
+        """Require that a quorum has committed `close`, under its own checkpoint."""
+        self.verify_certificate(close.checkpoint)
+        _verify_close_inclusion(close, close.checkpoint)
+
+
+def _verify_close_inclusion(item: ProvenEntry, checkpoint: Checkpoint) -> None:
+    leaf_hash = hash_ledger_leaf(item.payload, item.verdict)
+    verify_inclusion(leaf_hash, item.index, checkpoint.size, item.proof, checkpoint.root)
+    if not is_accepted_close(item.payload, item.verdict):
+        raise VerificationError(f"entry {item.index} is no accepted close or cancellation")

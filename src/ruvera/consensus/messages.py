@@ -392,6 +392,7 @@ class LockOffer(Record, frozen=True, tag="ledger.lock_offer"):
 
     It lacks `missing_commit`, which a peer has offered, and `lost_commit`, which it once had.
     `kept_commit` is the prefix of `commit` that its operator has named.
+    If `summary.close` has another checkpoint than `commit`, only its key directory has that close.
     """
 
     lock: Lock | None

@@ -386,7 +386,9 @@ class Replica:
         if not context.has_leader:
             refusal = transfer.describe_lost_commit()
             choice = transfer.branch_choice
-            branches = choice.describe_branches() if choice.copies.list_mirror_commits() else None
+            branches = None
+            if choice.copies.list_mirror_commits():
+                branches = choice.describe_branches(needs_discard_consent=True)
             return describe_missing_quorum(context.manifest, voters, refusal, branches)
         if context.matched_size < self._follower.leader_size:
             return f"catching up: {context.matched_size} of {self._follower.leader_size} entries"

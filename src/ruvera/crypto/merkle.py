@@ -216,6 +216,25 @@ def verify_multiproof(
         )
 
 
+def extract_inclusion_proof(
+    leaf_hashes: Mapping[int, bytes], size: int, proof: bytes, index: int
+) -> bytes:
+    """Return the proof of the leaf at `index`, from the verified multiproof of `leaf_hashes`."""
+    read_proof = BytesIO(proof).read
+    nodes = {key: read_proof(DIGEST_SIZE) for key in iterate_proof_nodes(leaf_hashes, size)}
+    nodes.update({(0, leaf_index): leaf_hash for leaf_index, leaf_hash in leaf_hashes.items()})
+
+    def compute_node(height: int, node_index: int) -> bytes:
+        if (height, node_index) in nodes:
+            return nodes[height, node_index]
+        left = compute_node(height - 1, 2 * node_index)
+        if (2 * node_index + 1) << (height - 1) >= size:
+            return left
+        return _hash_children(left + compute_node(height - 1, 2 * node_index + 1))
+
+    return b"".join(compute_node(*key) for key in iterate_proof_nodes([index], size))
+
+
 def _hash_children(children: bytes | bytearray) -> bytes:
     """Return the parent of the two concatenated hashes `children`, at their hash size."""
     return sha256(_NODE_PREFIX + children).digest()[: len(children) // 2]

@@ -6,6 +6,7 @@ truncates a commit, and only its voters sign a recovery, so the recovered ledger
 commits. Terms never decide: they only order the transfers.
 
 A named root drops no copy that has a close or a cancellation, and a trustee's only with the waiver.
+Nor does any recovery drop a close that only a running server's key directory proves.
 """
 
 from ruvera.consensus.branches import (
@@ -24,9 +25,10 @@ MAX_LISTED_BRANCH_COUNT = 8
 
 _KEEP_REMEDY = (
     "Stop all servers, move the data directory aside on each that is no holder of the branch to "
-    "keep, and run `ruvera recover --keep ROOT` on all. Add --discard-unavailable-commits if no "
-    "server holds that branch, and --without-trustees if a trustee holds another one"
+    "keep, and run `ruvera recover --keep ROOT` on all. Add --discard-unavailable-commits {}, "
+    "and --without-trustees if a trustee holds another one"
 )
+_DISCARD_CONDITION = "if no server holds that branch, or all that do began with an empty directory"
 
 
 class BranchChoice:
@@ -39,6 +41,8 @@ class BranchChoice:
         self._are_trustees_waived = context.store.read_trustee_waiver()
         # By server, the commit that its key directory proves and its data directory lacks.
         self._lost_commits: dict[int, ProvedCommit] = {}
+        # The peers whose key directory proves a close that their data directory lacked.
+        self._lost_close_holders: set[int] = set()
 
     @property
     def kept_root(self) -> bytes | None:
@@ -85,10 +89,15 @@ class BranchChoice:
         if server == self._context.server_index:
             self.copies.lost_commit = commit
 
+    def record_lost_close(self, server: int) -> None:
+        """Record that `server` has proved a committed close from its key directory."""
+        self._lost_close_holders.add(server)
+
     def clear_copies(self) -> None:
         """Forget all copies, since this server is a member of a ledger that commits."""
         self.copies.clear_copies()
         self._lost_commits.clear()
+        self._lost_close_holders.clear()
 
     def find_kept_commit(self) -> ProvedCommit | None:
         """Return the commit with the named root, once this server has committed its entries."""
@@ -117,7 +126,7 @@ class BranchChoice:
         obstacle = self._find_obstacle()
         return obstacle and f"recovery needs a choice: {obstacle}. {self.describe_branches()}"
 
-    def describe_branches(self) -> str:
+    def describe_branches(self, needs_discard_consent: bool = False) -> str:
         """Name each branch with its ballots and its holders, and say how to keep one."""
         context, copies, own = self._context, self.copies, self.copies.get_own_commit()
         branches: dict[bytes, list[ShownCopy]] = {}
@@ -127,7 +136,7 @@ class BranchChoice:
         for copy in copies.list_copies():
             if own is not None and copies.is_committed(copy.commit):
                 branches[own.checkpoint.root].append(copy)
-            elif copies.would_drop(copy.commit):
+            elif copies.would_drop(copy):
                 branches.setdefault(copy.commit.checkpoint.root, []).append(copy)
         groups = sorted(
             branches.values(), key=lambda x: (x[0].holder == MIRROR, -x[0].commit.checkpoint.size)
@@ -135,7 +144,8 @@ class BranchChoice:
         lines = [self._describe_group(group) for group in groups[:MAX_LISTED_BRANCH_COUNT]]
         if (omitted_count := len(groups) - len(lines)) > 0:
             lines.append(f"{omitted_count} more")
-        return f"Branches: {'; '.join(lines) or 'none so far'}. {_KEEP_REMEDY}"
+        remedy = _KEEP_REMEDY.format("in any case" if needs_discard_consent else _DISCARD_CONDITION)
+        return f"Branches: {'; '.join(lines) or 'none so far'}. {remedy}"
 
     def _describe_group(self, group: list[ShownCopy]) -> str:
         manifest, (_, commit, summary) = self._context.manifest, group[0]
@@ -154,7 +164,9 @@ class BranchChoice:
         if not self._context.safety.has_recovery_consent:
             return None
         copies, own = self.copies, self.copies.get_own_commit()
-        dropped = [copy for copy in copies.list_copies() if copies.would_drop(copy.commit)]
+        dropped = [copy for copy in copies.list_copies() if copies.would_drop(copy)]
+        if obstacle := self._describe_lost_close():
+            return obstacle
         if self.kept_root is not None:
             return self._find_obstacle_to_named_root(dropped)
         if own is not None and self._is_dropped(own):
@@ -165,6 +177,17 @@ class BranchChoice:
             if holder.server is None or not is_awaited:
                 return "another copy of the ledger has entries that this server lacks"
         return None
+
+    def _describe_lost_close(self) -> str | None:
+        """A server that has signed a close itself already signs no log without that one."""
+        context, holders = self._context, sorted(self._lost_close_holders)
+        if not holders or context.safety.required_prefix or self.copies.has_committed_close():
+            return None
+        return (
+            "this server's ledger lacks a signed close or cancellation, which no recovery drops. "
+            f"The key directory of {context.manifest.servers[holders[0]].name} proves it, so put "
+            "back a data directory or start a mirror that has it, and keep that branch"
+        )
 
     def _find_obstacle_to_named_root(self, dropped: list[ShownCopy]) -> str | None:
         context, kept_commit = self._context, self.find_kept_commit()

@@ -1,5 +1,7 @@
 """What a server offers to a peer that has no leader."""
 
+from functools import cached_property
+
 from msgspec.structs import replace
 
 from ruvera.consensus.branches import prove_commit, summarize_copy
@@ -8,7 +10,9 @@ from ruvera.consensus.messages import LockOffer, LockRequest, OfferSent, ProvedC
 from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.mode import StartupMode
 from ruvera.consensus.startup.rollback import read_recorded_commit
+from ruvera.consensus.startup.segments import load_close_proof
 from ruvera.crypto.hashing import hash_fields
+from ruvera.election.checkpoint import ProvenEntry
 from ruvera.serialization import encode
 
 
@@ -20,6 +24,10 @@ class OfferSender:
         self._choice = choice
         self._last_offers: dict[int, OfferSent] = {}
         self._recorded_commit = read_recorded_commit(context)
+
+    @cached_property
+    def _recorded_close(self) -> ProvenEntry | None:
+        return load_close_proof(self._context.key_directory, self._context.manifest)
 
     def handle_lock_request(self, sender: int, request: LockRequest) -> None:
         """Send an offer if `sender` may lack a part of it, or has an outdated one."""
@@ -38,6 +46,8 @@ class OfferSender:
             return
         offer = _build_stored_offer(context) if is_replaying else _build_offer(context)
         offer = replace(offer, lost_commit=lost_commit, kept_commit=self._choice.find_kept_commit())
+        if request.requires_offer and offer.summary.close is None and self._recorded_close:
+            offer = replace(offer, summary=replace(offer.summary, close=self._recorded_close))
         digest, last = hash_offer(offer), self._last_offers.get(sender)
         if digest == request.offer_digest:
             self._last_offers.pop(sender, None)

@@ -5,6 +5,8 @@ from collections.abc import Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from ruvera.consensus.branches import (
     CommitVerifier,
     is_retired,
@@ -100,7 +102,11 @@ class OfferTable:
 
     def add_offer(self, sender: int, offer: LockOffer) -> None:
         """Record `offer`, or raise VerificationError."""
-        lock, commit = offer.lock, offer.commit
+        lock, commit, summary = offer.lock, offer.commit, offer.summary
+        if summary.close and (commit is None or summary.close.checkpoint != commit.checkpoint):
+            self._verifier.verify_close(summary.close)
+            self._choice.record_lost_close(sender)
+            summary = replace(summary, close=None)
         if lock is not None:
             if lock.certificate is None or lock not in list_locks(lock.certificate):
                 raise VerificationError(f"no certificate proves the offered lock {lock.rank}")
@@ -109,10 +115,10 @@ class OfferTable:
             if commit.holder != sender or (commit.recoveries is None) != offer.is_replaying:
                 raise VerificationError("the offered commit has a false holder or recoveries")
             self._verifier.verify_commit(commit)
-            self._verifier.verify_summary(commit, offer.summary)
+            self._verifier.verify_summary(commit, summary)
             self._record_commit(sender, _Part.COMMIT, commit)
             if not offer.is_replaying:
-                self._choice.add_copy(ShownCopy(Holder(sender), commit, offer.summary))
+                self._choice.add_copy(ShownCopy(Holder(sender), commit, summary))
         # Only its holder can complete a commit without recoveries, which may be a dropped one.
         others = {_Part.RELAYED_COMMIT: offer.missing_commit, _Part.LOST_COMMIT: offer.lost_commit}
         if offer.kept_commit and offer.kept_commit.checkpoint.root == self._choice.kept_root:

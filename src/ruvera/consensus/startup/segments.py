@@ -7,10 +7,11 @@ recovery must restore both, even if every data directory that held them is lost.
 import logging
 from itertools import accumulate
 
+from ruvera.consensus.branches import is_accepted_close
 from ruvera.consensus.log import Log
 from ruvera.consensus.messages import LogRecord
-from ruvera.crypto.merkle import verify_multiproof
-from ruvera.election.checkpoint import Checkpoint, hash_ledger_leaf, verify_checkpoint
+from ruvera.crypto.merkle import extract_inclusion_proof, verify_multiproof
+from ruvera.election.checkpoint import Checkpoint, ProvenEntry, hash_ledger_leaf, verify_checkpoint
 from ruvera.election.closing_record import SegmentKind, SegmentSource
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, VerificationError
@@ -38,6 +39,15 @@ class LedgerSegment(Record, frozen=True):
     def list_leaf_hashes(self) -> list[bytes]:
         """Return the Merkle leaf of each record."""
         return [hash_ledger_leaf(record.payload, record.verdict) for record in self.records]
+
+    def prove_close(self) -> ProvenEntry | None:
+        """Return the close or cancellation among `records`, if any, with its inclusion proof."""
+        for index, item in enumerate(self.records, self.first_index):
+            if is_accepted_close(item.payload, item.verdict):
+                leaves = dict(enumerate(self.list_leaf_hashes(), self.first_index))
+                proof = extract_inclusion_proof(leaves, self.checkpoint.size, self.proof, index)
+                return ProvenEntry(index, item.payload, item.verdict, proof, self.checkpoint)
+        return None
 
     def extends_log(self, log: Log) -> bool:
         """Return whether `log` has every earlier entry, and no contradicting commit."""
@@ -77,3 +87,11 @@ def load_segment(
         logger.error("ignoring the ledger's %s in the key directory: %s", kind, error)
         return None
     return segment
+
+
+def load_close_proof(source: SegmentSource, manifest: Manifest) -> ProvenEntry | None:
+    """Return the committed close or cancellation in the segments of `source`, if any."""
+    for kind in (SegmentKind.RESULT, SegmentKind.CLOSE):
+        if (segment := load_segment(source, manifest, kind)) and (close := segment.prove_close()):
+            return close
+    return None

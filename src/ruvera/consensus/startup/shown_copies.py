@@ -59,10 +59,10 @@ class ShownCopies:
         copies[root] = max(copy, known, key=lambda item: item.summary.close is not None)
 
         def compute_priority(root: bytes) -> tuple[int, ...]:
-            _, commit, summary = copies[root]
+            _, commit, summary = item = copies[root]
             is_closed, recovery_count = summary.close is not None, len(get_history(commit))
             size = commit.checkpoint.size
-            return root == kept_root, self.would_drop(commit), is_closed, recovery_count, size
+            return root == kept_root, self.would_drop(item), is_closed, recovery_count, size
 
         if len(copies) > MAX_ANONYMOUS_COPY_COUNT:
             del copies[min(copies, key=compute_priority)]
@@ -89,14 +89,23 @@ class ShownCopies:
         is_covered = checkpoint.size <= log.committed_size
         return is_covered and log.has_prefix(checkpoint.size, checkpoint.root)
 
-    def would_drop(self, commit: ProvedCommit) -> bool:
-        """Return whether this server's commits neither include nor have retired `commit`.
+    def has_committed_close(self) -> bool:
+        """Return whether this server has committed a close or a cancellation."""
+        _, closed_index, _ = self._context.log.summarize_commits()
+        return closed_index is not None
+
+    def would_drop(self, copy: ShownCopy) -> bool:
+        """Return whether this server's commits neither include nor have retired `copy`.
 
         A branch that began after a rollback to before a recovery also lacks that recovery. So if
         this server's own last commit seems retired, its commits retire no possible part of that.
+        A ledger without a close retires no copy with one, since it could decrypt a second total.
         """
+        commit = copy.commit
         if self.is_committed(commit):
             return False
+        if copy.summary.close is not None and not self.has_committed_close():
+            return True
         lost = self.lost_commit
         if lost is not None and not self.is_committed(lost) and self._is_retired(lost):
             return commit.history == lost.history or not self._is_retired(commit)
