@@ -1,6 +1,7 @@
 /** A screen that stays open follows the election, another tab and the language. */
 
 import { join } from "node:path";
+import type { Page } from "playwright-core";
 import { expect, onTestFinished, test } from "vitest";
 import { getItem } from "../../src/arrays.ts";
 import {
@@ -11,15 +12,24 @@ import {
   reviewChoice,
   waitForHeading,
 } from "../support/browser.ts";
-import { QUESTION, startSuite } from "../support/election.ts";
+import { QUESTION, startElection, startSuite } from "../support/election.ts";
 import { runRuvera } from "../support/python.ts";
 
 const EXTENSION_S = 7200;
+const RENDER_TIMEOUT_MS = 2000;
 const SERVER_INDEXES = [0, 1, 2, 3, 4];
 const SAVED = "Your ballot is saved";
 const CANCELLED = "This vote is cancelled";
 
 const { browser, election } = await startSuite();
+
+/** Merges `changes` into each later /v1/status response of `page`. */
+async function overrideStatus(page: Page, changes: object): Promise<void> {
+  await page.route("**/v1/status", async (route) => {
+    const status = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...status, ...changes } });
+  });
+}
 
 test("K755: a language link keeps the answers and the receipt, and stores no answer", async () => {
   const page = await openDevice(browser);
@@ -94,12 +104,65 @@ test("K748: a postal voter's page follows an extension and the close", async () 
   await election.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
   const time = new Date(1000 * closesAtS).toISOString().slice(11, 16);
   await page.getByText(new RegExp(`Closing time: .*${time}`)).waitFor();
-  await page.route("**/v1/status", async (route) => {
-    const status = (await (await route.fetch()).json()) as object;
-    await route.fulfill({ json: { ...status, period: "closed" } });
-  });
+  await overrideStatus(page, { period: "closed" });
   await page.getByText("The election officer counts the paper ballots").waitFor();
   expect(await page.locator("main").innerText()).not.toContain("Return your paper ballot");
+});
+
+test.fails("K840: no receipt is promised for a deposit that can no longer count", async () => {
+  const depositElection = await startElection({ mode: "deposits" });
+  onTestFinished(depositElection.stop);
+  const voter = depositElection.allocateVoter();
+  await depositElection.callController("deposit_ballots", [voter.index], 0);
+  const page = await openDevice(browser);
+  await page.goto(voter.link);
+  const blockerText = page.getByText("waiting for those of other members");
+  await blockerText.waitFor();
+  await overrideStatus(page, {
+    period: "closed",
+    blocker_details: [{ code: "awaiting_paper", required_server_count: null }],
+    deposits: {
+      waiting_count: 1,
+      uncounted_count: 1,
+      needs_more_ballots: false,
+      awaited_trustees: [],
+    },
+  });
+  await blockerText.waitFor({ state: "detached" });
+  await expect
+    .poll(() => page.locator("main").innerText(), { timeout: RENDER_TIMEOUT_MS })
+    .not.toContain("the receipt appears here");
+});
+
+test.fails(
+  "K841: after a waiver, the page does not say that paper ballots are counted",
+  async () => {
+    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+    await election.callController("mark_voter", voter.index);
+    const paper = { status: "waived", voter_count: 1, ballot_count: 0 };
+    await overrideStatus(page, { phase: "decrypted", period: "closed", paper });
+    await page.goto(voter.link);
+    await waitForHeading(page, "Voting has closed");
+    expect(await page.locator("main").innerText()).not.toContain(
+      "officer counts the paper ballots",
+    );
+  },
+);
+
+test.fails("K842: a link opened in an outage shows no superseded closing time", async () => {
+  const closesAtS = election.closesAtS + 2 * EXTENSION_S;
+  await election.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
+  await election.callController("replace_frames", { welcome: null });
+  onTestFinished(() => election.callController("replace_frames", {}));
+  const page = await openDevice(browser, { timezoneId: "UTC" });
+  await overrideStatus(page, { has_quorum: false });
+  await page.goto(election.allocateVoter().link);
+  await waitForHeading(page, QUESTION);
+  await page.getByText("The tally servers cannot save ballots at the moment").waitFor();
+  const time = new Date(1000 * closesAtS).toISOString().slice(11, 16);
+  await expect
+    .poll(() => page.locator(".context").innerText(), { timeout: RENDER_TIMEOUT_MS })
+    .toMatch(new RegExp(`Closing time: .*${time}|cannot be confirmed`));
 });
 
 test("K749: a cancellation reaches a receipt, the code screen and the final files", async () => {
