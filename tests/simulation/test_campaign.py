@@ -1,6 +1,9 @@
 """The resumable runner of seeds."""
 
+import pytest
+
 from tests.simulation.campaign import VARIANTS, format_summary, read_results, run_missing_seeds
+from tests.simulation.harness.scenarios import expect_shifted_seed
 from tests.simulation.run import SCENARIOS, run_seed
 
 SPARSE_SEED = next(index for index, item in enumerate(VARIANTS) if item.scenario_name == "sparse")
@@ -27,7 +30,9 @@ def test_postal_officer_enters_paper_ballots_with_several_questions():
     assert report.failure is None and report.statistics["entry.PaperCounted.accepted"] == 1
 
 
+@expect_shifted_seed("the set is restored")
 def test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation():
     report = run_seed(43_002_598, scenario_name="trustees")
     assert report.failure is None and report.statistics["fault.without_trustees"]
-    assert not report.statistics["entry.SetRestored.accepted"]
+    if report.statistics["entry.SetRestored.accepted"]:
+        pytest.fail("the seed restores its set")

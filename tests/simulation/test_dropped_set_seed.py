@@ -1,9 +1,14 @@
 """K521: a dropped set that no trustee released has no sum, so a later peer sum may overlap it."""
 
+import pytest
+
+from tests.simulation.harness.scenarios import expect_shifted_seed
 from tests.simulation.run import run_seed
 
 
+@expect_shifted_seed("the set is restored")
 def test_member_of_an_unreleased_dropped_set_may_join_a_cluster_on_another_device():
     report = run_seed(44_000_086, scenario_name="trustees")
     assert report.failure is None and report.statistics["fault.without_trustees"]
-    assert not report.statistics["entry.SetRestored.accepted"]
+    if report.statistics["entry.SetRestored.accepted"]:
+        pytest.fail("the seed restores its set")

@@ -113,6 +113,9 @@ def test_servers_sign_only_while_twelve_deposits_are_exclusive(standing_election
     election.wait_for_devices(election.add_leaving_devices(1))
     assert collect_proofs(election) == 5
     delete_reserve(election)
+    # `delete_reserve` returns at the first server's commit, and each server signs by its own.
+    states = [node.context.state for node in election.list_honest_nodes()]
+    election.wait_until(lambda: not any(item.deposits.pending for item in states), 1, "commits")
     statements.clear()
     assert collect_proofs(election) == 0 and not statements
 

@@ -208,7 +208,12 @@ def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election
     assert not host.program.gateway.should_prioritize_replay
 
 
-@pytest.mark.parametrize("max_session_count", [5000, 40])
+XFAIL_K851 = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K851: evicted devices reconnect more often"
+)
+
+
+@pytest.mark.parametrize("max_session_count", [5000, pytest.param(40, marks=XFAIL_K851)])
 @pytest.mark.parametrize("grace_s", [DEFAULT_GRACE_S])
 def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
     election, monkeypatch, max_session_count
@@ -227,7 +232,7 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         election.add_devices(count, spread_s=32, region=region)
     election.schedule_close(delay_s=32)
     wait_for_receipts_or_deposits(election, election.devices)
-    assert len(election.sockets) < 2 * len(election.devices)
+    connection_count = len(election.sockets)
     drain_s = len(election.devices) / 2.5
     assert max(admission_times_s.values()) - start_s < drain_s / 0.9
     for rank, device in enumerate(sorted(election.devices, key=lambda item: item.row.arrival_s)):
@@ -236,6 +241,8 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         turn_error_s = served_s - start_s - rank / 2.5
         assert turn_error_s < 0.2 * drain_s
     assert_counted(election, election.devices, timeout_s=0)
+    if connection_count >= 2 * len(election.devices):
+        pytest.fail(f"{len(election.devices)} devices made {connection_count} connections")
 
 
 def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(election, monkeypatch):

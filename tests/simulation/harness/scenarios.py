@@ -69,6 +69,11 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+def expect_shifted_seed(reason):
+    """Mark a test whose seed misses one condition, which calls `pytest.fail`. All others hold."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"K850: {reason}")
+
+
 def assert_counted(election, devices, timeout_s=300, absent_voters=()):
     """Require a receipt or a deposit within `timeout_s`, and that the result has each deposit.
 
