@@ -12,6 +12,7 @@ Each test keeps its seed, workload and limits. The one condition that fails is c
 | `test_campaign.py::test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation` | The same. | |
 | `test_second_devices.py::test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum` | A member with a round trip of 295 ms is left out of a roster of 12, so peers sum 11. Nobody is in two sums, and all are counted. | |
 | `test_server_scenarios.py::test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails`, killed at the start | Eleven members lack a receipt after 30 s, where the test allows ten. All have proofs, and are counted. | A roster needs twelve. |
+| `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal` | One cluster counts all 20, but four also make a fallback deposit, which has a second commitment. That happens in four of five seeds, against one of five at 0f64f395, probably because held casts now get their request (K760). | |
 
 Next: build each case directly, so that it does not depend on a seed.
 
