@@ -160,6 +160,11 @@ Models wrote every review here; none is an expert audit.
 - [No wrong outcome](decisions/voter-outcomes.md)
 - [The server runs its own WAL checkpoints](decisions/wal-checkpoints.md)
 - [Worker processes](decisions/worker-processes.md)
+- [A constant reserve, kept until the grace ends](decisions/constant-reserve.md)
+- [One rule for choosing a ledger](decisions/one-rule-for-choosing-a-ledger.md)
+- [Which of two casts is the later one](decisions/order-of-casts.md)
+- [The last set has pages](decisions/paged-last-set.md)
+- [One function decides what a voter's screen says](decisions/screen-state.md)
 
 ## Measurements
 
@@ -228,6 +233,7 @@ Models wrote every review here; none is an expert audit.
 - [Review of upgraded fallbacks and the stricter restoration](reviews/upgrades-and-restorations.md)
 - [Walk-through as a new user](reviews/user-walk-through.md)
 - [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
+- [The changed tests of 0.7.0](reviews/changed-tests-0.7.md)
 
 ## Bugs without an id
 

@@ -134,7 +134,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K125 | cannot occur: no roster is stored | test_returning_members.py::test_frame_that_a_peer_calls_a_roster_reaches_no_disk | [k125-share-on-disk](k125-share-on-disk.md) |
 | K126 | fixed in ee71ed5 | web/tests/browser/recovery.test.ts "opened again during the cast" | [k126-same-link-during-cast](k126-same-link-during-cast.md) |
 | K127 | fixed in 21ed7de | tests/admin/test_amending.py | [k127-addition-without-import-options](k127-addition-without-import-options.md) |
-| K128 | fixed; limit: `--pad-short-rows`, or one unquoted separator and an empty last cell in every row | tests/admin/test_roll_commands.py | [k128-title-lines-and-shifted-rows](k128-title-lines-and-shifted-rows.md), [member-list-import](../decisions/member-list-import.md) |
+| K128 | fixed; limit: an unquoted separator without a following space, under `--pad-short-rows` or in every row before an empty last cell | tests/admin/test_roll_commands.py | [k128-title-lines-and-shifted-rows](k128-title-lines-and-shifted-rows.md), [member-list-import](../decisions/member-list-import.md) |
 | K129 | fixed in 21ed7de | tests/admin/test_amending.py | [k129-batch-stops-at-outage](k129-batch-stops-at-outage.md) |
 | K130 | cannot occur: no election is upgraded while it runs | tests/compatibility/test_releases.py | [k130-old-state-loses-timely-begin](k130-old-state-loses-timely-begin.md), [archive](../decisions/archive.md) |
 | K131 | fixed in 84f20a6 | tests/client/test_interrupted_casts.py::test_replaced_code_does_not_resume_to_the_receipt_of_the_new_code | [k131-replaced-code-exports-receipt](k131-replaced-code-exports-receipt.md) |
@@ -217,7 +217,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K208 | fixed in a4055ba | tests/admin/test_amending.py::test_addition_is_compared_by_the_name_in_the_columns, ::test_copy_doubts_the_namesake_of_a_member_whom_another_copy_reissued | [k208-similar-additions](k208-similar-additions.md) |
 | K209 | fixed | tests/admin/test_restoration.py, test_amending.py, test_one_code_per_member.py | [k209-addition-between-recoveries](k209-addition-between-recoveries.md), [election-id-and-amendment-chains](../decisions/election-id-and-amendment-chains.md) |
 | K210 | fixed in e85c42c | web/tests/browser/schedule.test.ts | [k210-cut-off-region-says-closed](k210-cut-off-region-says-closed.md) |
-| K211 | fixed in ee2357d, and without a connection in 7e7839d; limits: a step while the device is stopped, or before a command without a connection is killed | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age, ::test_clock_step_while_the_device_is_stopped_shortens_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
+| K211 | fixed in ee2357d, and without a connection in 7e7839d; limit: a step while the device is stopped | tests/protocol/test_begin_time.py::test_restart_after_a_clock_step_keeps_the_casts_age, ::test_clock_step_while_the_device_is_stopped_shortens_the_casts_age; tests/client/test_failover.py::test_interrupted_cast_keeps_its_deadline_after_a_clock_step_without_a_gateway; web/tests/unit/voter.test.ts | [k211-reload-after-clock-step](k211-reload-after-clock-step.md) |
 | K212 | fixed in 2127d58. Its script still exits with 1, since it expects JSON for an error | tests/client/test_slow_storage.py::test_write_that_failed_before_the_cast_does_not_end_it | [k212-write-failure-outcome](k212-write-failure-outcome.md) |
 | K213 | fixed in 318cb7b | tests/node/test_election_clock.py::test_stopped_servers_clock_error_does_not_add_up_with_later_ones | [k213-stopped-servers-clock](k213-stopped-servers-clock.md) |
 | K214 | fixed | tests/node/test_ticks.py | [k214-outages-after-a-recovery](k214-outages-after-a-recovery.md), [ticks](../decisions/ticks.md) |
@@ -335,7 +335,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K469 | fixed: the reserve omitted the fallbacks that congested gateways hold | test_deposit_backlog.py::test_members_of_a_queue_that_exceeds_one_set_at_the_end_of_the_grace_are_counted | [k469-held-fallbacks-and-the-reserve](k469-held-fallbacks-and-the-reserve.md) |
 | K480 | fixed before any release: a double tap on the cast button could clear the page | web/tests/browser/many-questions.test.ts | [k480-double-tap-clears-the-page](k480-double-tap-clears-the-page.md) |
 | K481 | fixed: a tab that opened late could report an internal error | web/tests/unit/voter.test.ts | [k267-suspended-tab](k267-suspended-tab.md) |
-| K510 | fixed: every gateway filled the reserve's whole shortfall | test_reserve_hysteresis.py | [failover-waits](../decisions/failover-waits.md) |
+| K510 | gone with [the reserve's changing size](../decisions/constant-reserve.md) | none | [failover-waits](../decisions/failover-waits.md) |
 | K511 | fixed: a restarted region fetched the ledger from the leader | tests/consensus/test_fetch_sources.py | [failover-waits](../decisions/failover-waits.md) |
 | K512 | fixed: an adoption deposed a coordinator whose opening was uncommitted | test_standby.py | [failover-waits](../decisions/failover-waits.md) |
 | K513 | fixed: each slow device delayed another cluster | test_lobby_rules.py | [failover-waits](../decisions/failover-waits.md) |
@@ -358,10 +358,95 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K573 | open (xfail; two attempts failed): recorded fallbacks prolong an overload of shared cores | xfail test_deposit_backlog.py::test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count[0.65] | [starved-hosts](../decisions/starved-hosts.md) |
 | K600 | partly fixed: the retries of refused devices collapse an overloaded cluster. Open (xfails): a short grace moves queued devices long before the close, and no rate bounds the resets | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end; xfail ::test_queued_devices_keep_their_gateways_long_before_the_close[30], tests/server/test_public_port.py::test_throttled_listener_resets_at_most_one_backlog_in_a_tick | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
-| K610 | open (xfail): a malicious leader can keep a signer of the reserve's proof stale | test_fallback_requests.py::test_follower_that_gets_only_an_old_heartbeat_does_not_sign | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K620 | open (xfails), no attempt: at the start of an overload, deposit requests come after members have left | xfail test_overload_onset.py::test_lagging_gateway_requests_deposits_before_queued_members_leave[no_reserve], [late_signers] | [k620-late-deposit-requests](k620-late-deposit-requests.md) |
 | K690 | open (xfail), no attempt: the event loop encodes each segment, so the largest set stalls a bare quorum's signers | xfail tests/node/test_evidence_segments.py::test_bare_quorum_encodes_a_segment_only_in_jobs | [erasure-coding](../decisions/erasure-coding.md#limits) |
 | K691 | a limit of the scan's cursor: `/readyz` does not wait for the check of earlier evidence | tests/node/test_scan_cursor.py::test_rows_below_the_cursors_are_repaired_after_the_readiness | [large-roll](../decisions/large-roll.md#up-to-readyz) |
 | K601 | fixed, in the monitor: it missed a dropped branch that a snapshot covered | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k601-snapshot-publishes-nothing](k601-snapshot-publishes-nothing.md) |
+| K610 | fixed | tests/simulation/test_fallback_requests.py | [stale-signer](k610-stale-signer.md) |
+| K700 | fixed | test_confused_identifiers.py; tests/server/test_peer_faults.py | [k700-hello-with-a-set-id](k700-hello-with-a-set-id.md) |
+| K701, K791 | fixed | test_before_opening.py | [k701-ballots-before-the-opening](k701-ballots-before-the-opening.md) |
+| K702 | fixed | tests/ledger/test_entry_encoding.py; web/tests/unit/entries.test.ts | [k702-several-encodings](k702-several-encodings.md) |
+| K703 | fixed | tests/ledger/test_paged_set.py, tests/simulation/test_paged_set.py, tests/audit/test_paged_sets.py, tests/trustee/test_paged_sets.py | [k703-fallbacks-beyond-one-set](k703-fallbacks-beyond-one-set.md) |
+| K704 | fixed, with L16: a set took the reserve during voting | test_deposit_rules.py, test_deposit_servers.py | [k704-unlocked-reserve](k704-unlocked-reserve.md) |
+| K705 | fixed | tests/simulation/test_order_of_casts.py | [older-cast-replaces-deposit](k705-older-cast-replaces-deposit.md) |
+| K706 | fixed | tests/simulation/test_deposit_ownership.py | [grace-ends-with-held-deposits](k706-grace-ends-with-held-deposits.md) |
+| K707 | fixed | tests/simulation/test_deposit_ownership.py | [outage-discards-deposits](k707-outage-discards-deposits.md) |
+| K708, L4 | fixed | tests/simulation/test_lost_deposits.py | [unfound-shares-after-a-cold-start](k708-unfound-shares-after-a-cold-start.md) |
+| K709 | fixed | tests/protocol/test_depositor.py, tests/simulation/test_lost_deposits.py | [new-cast-erases-deposit](k709-new-cast-erases-deposit.md) |
+| K710 | fixed | tests/simulation/test_lost_deposits.py | [denials-during-an-upload](k710-denials-during-an-upload.md) |
+| K711 | fixed: idle servers ranked all combinations of 15 trustees | test_trustee_choice.py, test_open_set_limit.py | [k711-trustee-combinations](k711-trustee-combinations.md) |
+| K712 | fixed for honest servers: fifty sets opened at once | test_open_set_limit.py | [k712-open-set-burst](k712-open-set-burst.md) |
+| K713 | fixed: `simulate` passed with uncounted deposits | test_uncounted.py | [k713-simulator-excuses-deposits](k713-simulator-excuses-deposits.md) |
+| K714 | traced to K707 | those of K707 | [k714-ignored-deposits-timed-out](k714-ignored-deposits-timed-out.md) |
+| K715 | fixed | tests/trustee/test_lying_servers.py | [k715-restored-set-with-eight-fresh-ballots](k715-restored-set-with-eight-fresh-ballots.md) |
+| K716 | fixed | tests/simulation/test_forked_recoveries.py, tests/end_to_end/test_rollback_guide.py | [k716-rollback-to-mirror](k716-rollback-to-mirror.md) |
+| K717 | fixed | tests/simulation/test_forked_recoveries.py | [k717-opening-overrides-mirrors](k717-opening-overrides-mirrors.md) |
+| K718 | fixed | tests/simulation/test_forked_recoveries.py | [k718-mirror-behind-recovery](k718-mirror-behind-recovery.md) |
+| K719 | fixed | tests/simulation/test_forked_recoveries.py | [k719-recovery-ignores-trustees](k719-recovery-ignores-trustees.md) |
+| K720 | fixed | tests/audit/test_export.py, tests/audit/test_unchecked_parts.py | [k720-silent-rollback](k720-silent-rollback.md) |
+| K721 | fixed | tests/audit/test_stopped_servers.py | [k721-export-selects-dropped-branch](k721-export-selects-dropped-branch.md) |
+| K722 | fixed | tests/audit/test_unchecked_parts.py | [k722-unchecked-cancelled-record](k722-unchecked-cancelled-record.md) |
+| K723 | fixed | tests/compatibility/test_served_releases.py | [k723-trustee-erases-keys-in-use](k723-trustee-erases-keys-in-use.md) |
+| K724, K761 | fixed | tests/client/test_slow_downloads.py | [k724-hedged-downloads](k724-hedged-downloads.md) |
+| K725 to K727 | fixed | tests/server/test_damaged_files.py | [k725-damaged-data-directories](k725-damaged-data-directories.md) |
+| K728, K780 | fixed | test_share_erasure.py; tests/server/test_damaged_files.py | [k728-erasure-at-the-result](k728-erasure-at-the-result.md) |
+| K729 | fixed for a soft limit | tests/client/test_slow_downloads.py | [k729-trustee-open-files](k729-trustee-open-files.md) |
+| K730, K774 | fixed | tests/server/test_busy_time.py, test_browser_certificate.py | [k730-platform-contracts](k730-platform-contracts.md) |
+| K731 | fixed | tests/admin/test_postal_commands.py, test_one_code_per_member.py | [k731-rows-above-the-header](k731-rows-above-the-header.md) |
+| K732 | fixed | tests/admin/test_postal_commands.py | [k732-repeated-mark](k732-repeated-mark.md) |
+| K733 | fixed | tests/admin/test_postal_commands.py | [k733-false-confirmation-of-totals](k733-false-confirmation-of-totals.md) |
+| K734 | fixed | tests/admin/test_mail.py | [k734-reissue-on-a-stale-copy](k734-reissue-on-a-stale-copy.md) |
+| K735 | fixed | tests/admin/test_postal_commands.py | [k735-deleted-deposit-blocks-a-mark](k735-deleted-deposit-blocks-a-mark.md) |
+| K736 | fixed | tests/admin/test_mail.py | [k736-mailing-omits-a-member](k736-mailing-omits-a-member.md) |
+| K737 | fixed; limit: an export of all members in another directory is another copy | tests/admin/test_postal_commands.py | [k737-export-as-codes-file](k737-export-as-codes-file.md) |
+| K738 | fixed | tests/admin/test_postal_commands.py | [k738-decimal-ids-in-a-postal-list](k738-decimal-ids-in-a-postal-list.md) |
+| K739 | fixed | tests/admin/test_mail_content.py | [k739-smtp-reply-that-is-not-utf-8](k739-smtp-reply-that-is-not-utf-8.md) |
+| K740 | fixed | tests/admin/test_mail.py | [k740-letters-keep-a-replaced-link](k740-letters-keep-a-replaced-link.md) |
+| K741 | fixed | tests/admin/test_mail_content.py | [k741-folded-headers](k741-folded-headers.md) |
+| K742 | fixed | tests/admin/test_mail_content.py | [k742-wrong-language-or-placeholder](k742-wrong-language-or-placeholder.md) |
+| K743 | fixed | tests/admin/test_mail_content.py | [k743-session-limit-and-sender-domain](k743-session-limit-and-sender-domain.md) |
+| K744 | fixed | tests/election/test_result.py | [k744-tie-with-none-of-the-above](k744-tie-with-none-of-the-above.md) |
+| K745 | fixed | tests/admin/test_election_file.py | [k745-fewer-candidates-than-seats](k745-fewer-candidates-than-seats.md) |
+| K746 | fixed | web/tests/browser/status-page.test.ts, result-facts.test.ts | [k746-turnout-with-paper](k746-turnout-with-paper.md) |
+| K747 | fixed | web/tests/browser/result-facts.test.ts | [k747-uncounted-deposits](k747-uncounted-deposits.md) |
+| K748 | fixed | web/tests/browser/open-screens.test.ts; web/tests/unit/final-lookup.test.ts; tests/audit/test_publication.py | [k748-postal-voters-page](k748-postal-voters-page.md) |
+| K749 | fixed on the voter page | web/tests/browser/open-screens.test.ts; web/tests/unit/screen-state.test.ts | [k749-cancellation-on-open-screens](k749-cancellation-on-open-screens.md) |
+| K750 | fixed, with the status page's part of K749 | web/tests/browser/status-page.test.ts | [k750-whom-the-close-awaits](k750-whom-the-close-awaits.md) |
+| K751 | fixed on the voter page | web/tests/unit/voter-runner.test.ts; web/tests/browser/recovery.test.ts | [k751-late-receipt](k751-late-receipt.md) |
+| K751, K753 (commands) | fixed | tests/protocol/test_device.py, tests/client/test_receipt_command.py, test_commands.py | [k753-voting-command](k753-voting-command.md) |
+| K752 | fixed | web/tests/browser/open-screens.test.ts | [k752-frozen-tab](k752-frozen-tab.md) |
+| K753 | fixed on the voter page | web/tests/browser/deposits.test.ts; web/tests/unit/screen-state.test.ts | [k753-vote-again-on-the-page](k753-vote-again-on-the-page.md) |
+| K754 | fixed | web/tests/browser/open-screens.test.ts; web/tests/unit/screen-state.test.ts | [k754-ballot-in-an-outage](k754-ballot-in-an-outage.md) |
+| K755 | fixed | web/tests/browser/open-screens.test.ts | [k755-language-link](k755-language-link.md) |
+| K756 | fixed | tests/client/test_commands.py::test_vote_begins_before_the_review_of_given_answers | [k756-review-in-the-grace](k756-review-in-the-grace.md) |
+| K757 | fixed; limit: a disk that refuses a truncation or finishes no write | tests/protocol/test_depositor.py, tests/client/test_slow_storage.py, test_receipt_command.py, web/tests/unit/deposit.test.ts, voter.test.ts | [k757-choice-on-disk](k757-choice-on-disk.md) |
+| K758 | fixed | tests/client/test_slow_storage.py | [k758-full-or-slow-disk](k758-full-or-slow-disk.md) |
+| K759 | open (xfail), no attempt | xfail tests/protocol/test_one_sum.py | [k759-two-sums-of-one-cluster](k759-two-sums-of-one-cluster.md) |
+| K760 | fixed | tests/simulation/test_deposit_ownership.py | [request-after-a-short-grace](k760-request-after-a-short-grace.md) |
+| K762 | open (xfail), no attempt | xfail test_leader_load.py::test_device_that_reaches_only_one_server_gets_a_proof[True] | [k762-leader-refers-every-open](k762-leader-refers-every-open.md) |
+| K770 | fixed | tests/audit/test_export.py | [k770-checkpoint-never-saved](k770-checkpoint-never-saved.md) |
+| K771 | fixed | tests/admin/test_incomplete_ledger.py | [k771-postal-count-ignores-a-rollback](k771-postal-count-ignores-a-rollback.md) |
+| K772 | fixed | tests/audit/test_stopped_servers.py | [k772-data-export-hides-rollback](k772-data-export-hides-rollback.md) |
+| K773 | fixed | tests/client/test_slow_downloads.py | [k773-slow-name-resolution](k773-slow-name-resolution.md) |
+| K781 | fixed | tests/admin/test_incomplete_ledger.py | [k781-reminder-list-during-a-reissue](k781-reminder-list-during-a-reissue.md) |
+| K790 | open (strict xfail) | tests/admin/test_incomplete_ledger.py | [k790-replay-of-a-refused-amendment](k790-replay-of-a-refused-amendment.md) |
+| K796 | fixed | tests/node/test_evidence_segments.py | [k796-copied-fragments](k796-copied-fragments.md) |
+| K800 | fixed before its release | tests/ledger/test_paged_set.py | [k800-two-pages-with-one-id](k800-two-pages-with-one-id.md) |
+| K810 | partly fixed | tests/simulation/test_forked_recoveries.py, tests/audit/test_stopped_servers.py | [k810-later-branch-counts-as-retired](k810-later-branch-counts-as-retired.md) |
+| K811 | fixed | tests/simulation/test_forked_recoveries.py | [k811-named-root-overrides-close](k811-named-root-overrides-close.md) |
+| K812 | open | tests/audit/test_stopped_servers.py | [k812-complete-record-exits-with-3](k812-complete-record-exits-with-3.md) |
+| K813 | fixed | tests/simulation/test_forked_recoveries.py | [k813-choice-repeats-without-discard](k813-choice-repeats-without-discard.md) |
+| K820 | fixed | tests/simulation/test_order_of_casts.py | [repeated-vote-omits-the-caveat](k820-repeated-vote-omits-the-caveat.md) |
+| K821 | fixed | web/tests/unit/choice-age.test.ts | [sleep-before-the-cast-starts](k821-sleep-before-the-cast-starts.md) |
+| K822 | fixed | tests/simulation/test_recovery_after_result.py | [not-ready-after-a-late-recovery](k822-not-ready-after-a-late-recovery.md) |
+| K830 | fixed | tests/admin/test_postal_commands.py | [k830-id-with-a-delimiter-above-the-header](k830-id-with-a-delimiter-above-the-header.md) |
+| K831 | fixed | tests/admin/test_postal_commands.py | [k831-missing-deposit-reported-as-a-vote](k831-missing-deposit-reported-as-a-vote.md) |
+| K832 | fixed; open if a recovery dropped the reissue too (strict xfail) | tests/admin/test_postal_commands.py | [k832-reissue-before-a-lost-mark](k832-reissue-before-a-lost-mark.md) |
+| K833 | fixed; limit: a line with only an ID can equal a title, which a note quotes | tests/admin/test_roll_commands.py | [k833-roll-member-above-the-header](k833-roll-member-above-the-header.md) |
+| K834 | fixed | tests/admin/test_postal_commands.py | [k834-address-of-another-member](k834-address-of-another-member.md) |
+| K835 | fixed | tests/election/test_result.py | [k835-required-votes-ignore-the-none-option](k835-required-votes-ignore-the-none-option.md) |
+| K840 to K842 | open | web/tests/browser/open-screens.test.ts (3 expected failures) | [k840-untrue-texts-on-the-voter-page](k840-untrue-texts-on-the-voter-page.md) |
+| K850, K851 | open (xfails) | See its page | [k850-shifted-seeds](k850-shifted-seeds.md) |
+| L18 | open | web/tests/unit/deposit.test.ts (expected failure) | [l18-reload-after-the-deal](l18-reload-after-the-deal.md) |
