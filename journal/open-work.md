@@ -4,37 +4,47 @@
 
 ## Next, worst first
 
-1. Overload. Each bug has a strict expected failure.
-   - [K620](bugs/k620-late-deposit-requests.md): at the start of a sudden overload, about 20% of the members who leave after 3 s get no deposit request in time.
-   - [K573](decisions/starved-hosts.md#options-for-k573): recorded fallbacks prolong an overload, and one of three runs of 200 processes on a contended host collapses, where 0.5.0 does not.
-     A lower rate loses members with a region, so first store each held deposit on a second server. That would also help [a region's loss near the capacity](decisions/starved-hosts.md#a-regions-loss-near-the-capacity), whose p99 deposits about double.
-   - [K600](decisions/admission-at-the-limit.md#what-remains): 200 machines collapsed after three minutes at 1.35 times their capacity. No rate bounds the resets, and a short grace moves queued devices long before the close.
-2. Malicious servers can leave timely members uncounted, without a receipt.
-   - [K610](decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join): a leader can keep a signer of the reserve's proof stale. Let signers confirm their commits, and measure that in light traffic and in an overload.
-   - [K550](bugs/k550-live-without-commits.md): a server of a bare quorum that signs only occasional rounds delays a proof by 14 to 29 s while the grace runs.
-3. After a recovery, K302, K310 and K468 remain limits, and the members who [replace a lost reserve](bugs/k538-receipts-after-a-lost-reserve.md) wait about five minutes or more for their receipts. `ruvera status` still counts lost deposits toward the reserve.
-   The scenario `trustees` has no mirror, and rarely two recoveries. [Two excuses](reviews/last-changes-0.6.md) of the monitors are wider than they need to be.
-4. The reserve's members wait up to about a minute for a receipt in heavy traffic, so [p99.9](decisions/reserve-turnover.md#three-rules-by-the-traffic) is 19 s or more.
-5. [Capacity](measurements/where-the-time-goes.md#with-a-proof-for-each-join) misses 500,000 a minute and the targets for CPU time. [Entries in columns and slower ticks](decisions/follower-redesigns.md) gained too little,
+1. Loss and secrecy. Each has a strict expected failure.
+   - [K810](bugs/k810-later-branch-counts-as-retired.md): a branch that began after a recovery can count as retired by it. The simulation's fork monitor has the same blind spot.
+   - [K759](bugs/k759-two-sums-of-one-cluster.md): two sums of one cluster. Its options are compared, and none is built.
+   - [L18](bugs/l18-reload-after-the-deal.md) and [K762](bugs/k762-leader-refers-every-open.md) each cost a member the vote. [K790](bugs/k790-replay-of-a-refused-amendment.md) needs an amendment without an effect.
+   - L25 is worse than in 0.6.0: three voids now cost every pending fallback ([constant reserve](decisions/constant-reserve.md)).
+2. Overload: [K600](decisions/admission-at-the-limit.md#what-remains), [K620](bugs/k620-late-deposit-requests.md), [K573](decisions/starved-hosts.md#options-for-k573) and the new [K851](bugs/k850-shifted-seeds.md).
+   **Nothing since 0.6.0 has been benchmarked.** Likely costs: K610's read barrier, a socket call for each write to a device, the log's state in each transaction, and exclusive deposits that a long queue no longer defers.
+3. Untrue texts and statuses: [K840 to K842](bugs/k840-untrue-texts-on-the-voter-page.md), [K812](bugs/k812-complete-record-exits-with-3.md) and [K832](bugs/k832-reissue-before-a-lost-mark.md).
+   The voter page's header link still erases the answers, and the servers' card says "Receipts remain valid" in an outage. `deployment check` names a server twice. After the result, a trustee's `key.step` is `awaiting_close`.
+4. Tests.
+   - Four cases of `tests/compatibility/test_served_releases.py` run on no fixture until one has manifest version 5. The generator failed in its only run, on saturated cores. The fixtures also need a recovery, an abort, a void, a restoration and pages.
+   - [K850](bugs/k850-shifted-seeds.md): five seeded tests miss a condition. Rollback seed 716203 got a deposit instead of a receipt at 10d8acba; it is not traced.
+   - The model checker has no time and no cryptography. Most browser tests use a patched lobby. Safari, phones, SSH and systemd are untested.
+5. [K550](bugs/k550-live-without-commits.md), and the other bugs of malicious servers, floods and slow disks: K21, K25, K26, K31 to K33, K40, K46, K187, K224, K255, K271, K280, K299 and K690.
+   A malicious server can also seat a member's [older cast](decisions/order-of-casts.md), and open every set at once (K712).
+6. After a recovery, K302, K310 and K468 remain limits, and the members who [replace a lost reserve](bugs/k538-receipts-after-a-lost-reserve.md) wait for their receipts. L7 needs a second sync in each round.
+7. [Capacity](measurements/where-the-time-goes.md#with-a-proof-for-each-join) misses 500,000 a minute and the targets for CPU time. [Entries in columns and slower ticks](decisions/follower-redesigns.md) gained too little,
    and [sessions and coordinators in workers](decisions/sessions-in-workers.md) were faster but unsafe. Untried: a standby that can submit its cluster's opening, and packed voter indexes that native code judges.
-   [Three changes](measurements/capacity-gains.md#not-separated) have no gain measured by themselves. Not run: a partition or a loss of power on 200 machines, and a trustee's disk since it stores whole deposits.
-6. The other bugs of malicious servers, floods and slow disks: K21, K25, K26, K31 to K33, K40, K46, K187, K224, K255, K271, K280, K299 and K690.
-7. The model checker has no time and no cryptography, and no seed reaches `consensus/recent_commits.py`. Most browser tests use a patched lobby. Safari, phones, SSH and systemd are untested.
-   The fixtures of 0.6.0 have [no recovery, abort or void](reviews/changed-tests-0.6.md#the-fixtures-generator).
-8. A yes/no ballot's frames are 8% over their target, which lies below [their floor](decisions/ballot-bytes-and-proofs.md). Python 3.14 waits for a [binding](decisions/secp256k1-binding.md).
-9. Written twice: `consensus/recent_commits.py` and `witnesses.py` each request, expire and answer the witnesses' reports.
+   A yes/no ballot's frames are 8% over their target, which lies below [their floor](decisions/ballot-bytes-and-proofs.md). Python 3.14 waits for a [binding](decisions/secp256k1-binding.md).
+8. Written twice: `consensus/recent_commits.py` and `witnesses.py` each request, expire and answer the witnesses' reports.
    `node/reserve_prover.py` and `coordinator/join_attestations.py` each collect `f + 1` signatures from the nearest servers.
-10. Texts: `deployment check` names a server twice in a blocker's line. After the result, a trustee's `key.step` is `awaiting_close`.
+
+## Not run since the fixes
+
+- A campaign of fresh seeds, also with `--low-limits` and pages, and the model checker after K811.
+- On an idle machine: the testers' scripts of K706, K707, K712, K756, K757, K760, K810, K813 and both pages, and most controls. K707's script lost 3 of 149 deposits once after the first fix, and 0 of 88 after the second.
+- Pages on over five servers or from a browser; K710 and the named root on 200 servers; an election over HTTPS with an unpatched lobby.
+- The fixes that answered the testers (K791, K800, K810 to K813, K820 to K822, K830 to K835) were read by a further model at most, and not attacked on processes.
 
 ## Leads that nobody has tried
 
 The settled ones are in [leads-clients](reviews/leads-clients.md), [leads-ledger](reviews/leads-ledger.md), [leads-lobby](reviews/leads-lobby.md) and [leads-tools](reviews/leads-tools.md).
 [promise-verdicts](reviews/promise-verdicts.md) compares the documents with the brief.
 
-- After an earlier fork, a stranger might displace a mirror's offer for about a second ([mirror-wait](reviews/mirror-wait.md)).
-- One saturated run of `worker_scaling.sh` exited with 1 although every promise held. Its log was not kept.
-- `test_record_verifies_without_any_full_copy` failed once under load, without a kept traceback. Its timeout did not allow for the extension window, which it now does.
-- With slow disks, a link that is cut before the roster, and no other gateway, some simulated devices had no result after 60 s (K276).
-- On slow disks, an acknowledgement with a later term can make a new leader step down at once (K278).
-- Duplicate entries above capacity, a read-only remount, and corruption on several servers have no verdict.
-- With a stale follower that was neither a gateway nor the root lobby, a connected cast once ended without a receipt, while no trustee ran ([changed-tests-0.6](reviews/changed-tests-0.6.md)). We infer K26.
+| Part | Lead |
+| --- | --- |
+| Pages of a set | A prepared page has no fragments. A trustee who never saw a dropped set can void a member. Takeovers may multiply a page's uploads on 200 slow servers. |
+| Deposits | After the grace, no device's last copy can be restored. A scan can read the disk once for each unfound deposit, without a limit. A gateway that becomes idle may never withdraw its backlog report. Just after a cold start, `f + 1` servers may call a sound deposit missing. A slow holder may charge its quota for counted voters. |
+| Servers | An erasure writes its whole WAL on the event loop. A contained VerificationError in `Deadlines` would strand that tick's other casts. A Hello that names a set keeps an admission. Under about 7,000 open files, open pages can take every descriptor. `StoreSetEvidence` and `DepositCopyRequest` are not routed around broken links. |
+| Devices | A referred device does not return early to the gateway that referred it. A dealt device with a failed write reconnects every 3 s. Ten voters, one with a damaged state, may count nobody. An open receipt may still say "will be counted" after a recovery drops it. |
+| Recoveries | A data directory whose entries all follow its last stored checkpoint may be overwritten without a choice. Reconnecting devices may keep a mirror out for 15 s. Cut-off servers can omit a late rollback report from an export, or deny a cancellation. A stranger might displace a mirror's offer ([mirror-wait](reviews/mirror-wait.md)). |
+| The officer | After a recovery drops a reissue with `--email`, a second copy can mail the replaced address. A repeated `amend add` for a marked member advises a reissue. `amend list --codes` does not name a lost batch's members. A template with a valid but wrong language tag is silently unused. With `--election manifest.json`, the checkpoint goes to another directory. An election that is cancelled for a forged subtotal gets no certificate. |
+| Deployment | `start.yml` does not create a lost disk's directory, and replaces `roll.bin` unverified. A blocked standard output stops a trustee's `status.json`. |
+| Older | K276 and K278 on slow disks. Duplicate entries above capacity, a read-only remount, and corruption on several servers. A stale follower's cast without a receipt ([changed-tests-0.6](reviews/changed-tests-0.6.md)). One run each of `worker_scaling.sh` and `test_record_verifies_without_any_full_copy` failed without a kept log. |

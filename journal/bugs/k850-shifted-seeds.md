@@ -12,18 +12,23 @@ Each test keeps its seed, workload and limits. The one condition that fails is c
 | `test_campaign.py::test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation` | The same. | |
 | `test_second_devices.py::test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum` | A member with a round trip of 295 ms is left out of a roster of 12, so peers sum 11. Nobody is in two sums, and all are counted. | |
 | `test_server_scenarios.py::test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails`, killed at the start | Eleven members lack a receipt after 30 s, where the test allows ten. All have proofs, and are counted. | A roster needs twelve. |
-| `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal` | One cluster counts all 20, but four also make a fallback deposit, which has a second commitment. That happens in four of five seeds, against one of five at 0f64f395, probably because held casts now get their request (K760). | |
+| `test_fallback_requests.py::test_servers_sign_only_while_twelve_deposits_are_exclusive[False]` | It asks as soon as the first server has committed the deletions, and two servers still get a proof. | Its other case waits for every server's commit, and passes. |
 
 Next: build each case directly, so that it does not depend on a seed.
 
-## K851: more connections in an overload with full gateways
+## K851: more connections and deposits
 
-This one is a regression. At five times the capacity, with 40 sessions for each gateway, 400 devices made 829 and 890 connections in two seeds, against 743 and 783 at 0f64f395. The test allows 799.
+This is a regression. At five times the capacity, with 40 sessions for each gateway, 400 devices made 829 and 890 connections in two seeds, against 743 and 783 at 0f64f395. The test allows 799.
 The order of service, the rate and the count still hold. The cause is not traced. Gateways now record all held deposits from the closing time on, and evict devices with a proof first, which may be it.
 
 Test: `test_gateway_scenarios.py::test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate[260-40]`.
 
+A second regression has the same id. In `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal`, one cluster counts all 20 members after the resumption, but four also make a fallback deposit.
+That happens in four of five seeds, against one of five at 0f64f395, probably because held casts now get their request (K760).
+
 ## Two other changes
 
 - Seed 3 of `tests/node/test_evidence_repair.py` no longer shows K271, so it must now pass. The case with 50 kB/s still shows that bug.
-- `test_fallback_requests.py::test_servers_sign_only_while_twelve_deposits_are_exclusive` asked for proofs as soon as the first server had committed the deletions, and two servers got one. It now waits for every server's commit, which is what each signs by.
+- `test_every_message_and_entry_type_is_forged` lists the new `page_prepared` among the entries that a leader refuses, like the other attested ones.
+
+A model that wrote none of these changes read them, except for the last. It found the added wait less strict, and that `pytest.fail` as the expected exception would hide a timeout. Both are corrected.

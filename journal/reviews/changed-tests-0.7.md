@@ -175,3 +175,7 @@ No test is deleted, and no fault, limit or seed is changed. Each of these relied
 | `tests/election/test_result.py`, `tests/audit/test_certificate.py`, `web/tests/browser/status-page.test.ts` | Expect "no vote was counted" for "no vote was cast". | K747. |
 | `web/tests/browser/status-page.test.ts`, `closing.test.ts` | Expect "The ballots of N of M members are in the count" for "N of M members have voted", with the same figures. | K747: deposits wait in both elections. |
 | `web/tests/browser/status-page.test.ts`, state "paused" | Expects "cannot save ballots" for "If you have a receipt". | The page no longer calls a receipted ballot safe in an outage. |
+
+## Later changes
+
+A second model read the changes after this review. `voter.test.ts` passes `wallTimeMs` with the same assertions, and K748's browser test shares a helper: both are as strict. [K850](../bugs/k850-shifted-seeds.md) lists the conditions that became expected failures.

@@ -103,7 +103,13 @@ def collect_proofs(election, voter_index=1000):
     return len(proofs)
 
 
-def test_servers_sign_only_while_twelve_deposits_are_exclusive(standing_election):
+@pytest.mark.parametrize(
+    "awaits_all_commits",
+    [True, pytest.param(False, marks=expect_missed_condition("K850: two servers commit later"))],
+)
+def test_servers_sign_only_while_twelve_deposits_are_exclusive(
+    standing_election, awaits_all_commits
+):
     election = standing_election
     statements = record_messages(election, ReserveStatement)
     for trustee in election.trustees:
@@ -115,9 +121,11 @@ def test_servers_sign_only_while_twelve_deposits_are_exclusive(standing_election
     delete_reserve(election)
     # `delete_reserve` returns at the first server's commit, and each server signs by its own.
     states = [node.context.state for node in election.list_honest_nodes()]
-    election.wait_until(lambda: not any(item.deposits.pending for item in states), 1, "commits")
+    if awaits_all_commits:
+        election.wait_until(lambda: not any(item.deposits.pending for item in states), 1, "commits")
     statements.clear()
-    assert collect_proofs(election) == 0 and not statements
+    if collect_proofs(election) or statements:
+        raise MissedConditionError("a server has signed for the deleted reserve")
 
 
 def test_servers_sign_without_a_reserve_for_a_voter_who_has_deposited(standing_election):

@@ -28,7 +28,12 @@ from tests.simulation.harness.final_checks import (
 )
 from tests.simulation.harness.gateways import RawDevice, create_open, limit_capacity
 from tests.simulation.harness.outages import end_outage, start_outage
-from tests.simulation.harness.scenarios import assert_counted, select_follower
+from tests.simulation.harness.scenarios import (
+    MissedConditionError,
+    assert_counted,
+    expect_missed_condition,
+    select_follower,
+)
 
 
 def record_frames(election, frame_type):
@@ -208,9 +213,7 @@ def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election
     assert not host.program.gateway.should_prioritize_replay
 
 
-XFAIL_K851 = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K851: evicted devices reconnect more often"
-)
+XFAIL_K851 = expect_missed_condition("K851: evicted devices reconnect more often")
 
 
 @pytest.mark.parametrize("max_session_count", [5000, pytest.param(40, marks=XFAIL_K851)])
@@ -242,7 +245,9 @@ def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
         assert turn_error_s < 0.2 * drain_s
     assert_counted(election, election.devices, timeout_s=0)
     if connection_count >= 2 * len(election.devices):
-        pytest.fail(f"{len(election.devices)} devices made {connection_count} connections")
+        raise MissedConditionError(
+            f"{len(election.devices)} devices made {connection_count} connections"
+        )
 
 
 def test_throttled_gateway_hands_its_queue_to_idle_peers_within_two_seconds(election, monkeypatch):

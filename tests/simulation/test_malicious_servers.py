@@ -13,6 +13,7 @@ from ruvera.election.entries import (
     ConsensusEntry,
     Entry,
     GraceStarted,
+    PagePrepared,
     encode_entry,
 )
 from ruvera.election.segment_entries import SegmentEncoded
@@ -160,7 +161,12 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
 
         expected_types = set(get_args(Entry)) - set(get_args(ConsensusEntry))
         # A forger lacks their signatures, so an honest leader refuses them before the ledger.
-        inadmissible_types = {DepositsRecorded, SegmentEncoded, *get_args(TrusteeEntry)}
+        inadmissible_types = {
+            DepositsRecorded,
+            PagePrepared,
+            SegmentEncoded,
+            *get_args(TrusteeEntry),
+        }
         expected_types -= inadmissible_types
 
         def has_rejected_every_type():

@@ -12,7 +12,11 @@ from tests.simulation.harness.election import SimulatedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, create_open
 from tests.simulation.harness.observers import list_entries
-from tests.simulation.harness.scenarios import expect_shifted_seed, recover_quorum
+from tests.simulation.harness.scenarios import (
+    MissedConditionError,
+    expect_missed_condition,
+    recover_quorum,
+)
 from tests.support.elections import ELECTION_ID
 from tests.support.ledgers import create_resumption
 
@@ -24,7 +28,7 @@ def election():
         yield election
 
 
-@expect_shifted_seed("four members make a fallback deposit beside their deal")
+@expect_missed_condition("K851: four members make a fallback deposit beside their deal")
 def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(election):
     recover_quorum(election)
     devices = election.add_devices(20)
@@ -36,7 +40,7 @@ def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(electio
     assert not list_entries(election, ClusterAborted)
     assert len(list_entries(election, ClusterOpened)) == len(election.privacy.clusters) == 1
     if {len(device.commitment_digests) for device in devices} != {1}:
-        pytest.fail("a device has made a second commitment")
+        raise MissedConditionError("a device has made a second commitment")
 
 
 @pytest.mark.parametrize("first_frame", ["open", "hello"])

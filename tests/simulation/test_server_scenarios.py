@@ -18,7 +18,12 @@ from tests.simulation.harness.final_checks import (
     wait_for_receipts_or_deposits,
 )
 from tests.simulation.harness.ledger_monitor import has_evidence
-from tests.simulation.harness.scenarios import STEPS, expect_shifted_seed, inject_fault_at_step
+from tests.simulation.harness.scenarios import (
+    STEPS,
+    MissedConditionError,
+    expect_missed_condition,
+    inject_fault_at_step,
+)
 
 
 @pytest.mark.parametrize("step", STEPS, ids=str)
@@ -27,7 +32,9 @@ def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     election: SimulatedElection, action: str, step: tuple[str, int], request: pytest.FixtureRequest
 ) -> None:
     if (action, step) == ("kill", ("start", 1)):
-        request.applymarker(expect_shifted_seed("eleven members remain, too few for a roster"))
+        request.applymarker(
+            expect_missed_condition("K850: eleven members remain, too few for a roster")
+        )
     hosts = election.world.hosts
     actions = {"kill": election.crash_server, "pause": lambda index: hosts[index].pause()}
     devices = election.add_devices(30)
@@ -47,7 +54,9 @@ def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     # Too few members may have a paused coordinator's roster to dissolve it. A set counts them.
     assert (action, step[0]) == ("pause", "roster") or election.list_exposed_voters() == []
     if waiting_count > 10:
-        pytest.fail(f"{waiting_count} voters had no receipt after 30 s, expected at most 10")
+        raise MissedConditionError(
+            f"{waiting_count} voters had no receipt after 30 s, expected at most 10"
+        )
 
 
 @pytest.mark.parametrize("step", STEPS[:3], ids=str)

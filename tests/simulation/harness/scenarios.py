@@ -69,9 +69,12 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def expect_shifted_seed(reason):
-    """Mark a test whose seed misses one condition, which calls `pytest.fail`. All others hold."""
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"K850: {reason}")
+class MissedConditionError(Exception):
+    """The one condition that a test is expected to miss. A failed assertion still fails it."""
+
+
+def expect_missed_condition(reason):
+    return pytest.mark.xfail(strict=True, raises=MissedConditionError, reason=reason)
 
 
 def assert_counted(election, devices, timeout_s=300, absent_voters=()):
