@@ -22,6 +22,7 @@ from tests.simulation.harness.recovery_steps import (
     recover_from_snapshots,
 )
 from tests.simulation.harness.reserves import delete_reserve
+from tests.simulation.harness.scenarios import MissedConditionError, expect_missed_condition
 from tests.simulation.harness.standing_election import StandingElection
 from tests.simulation.harness.uncounted_voters import UNEXPLAINED, classify_voters
 
