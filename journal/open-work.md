@@ -15,7 +15,7 @@
    The voter page's header link still erases the answers, and the servers' card says "Receipts remain valid" in an outage. `deployment check` names a server twice. After the result, a trustee's `key.step` is `awaiting_close`.
 4. Tests.
    - Four cases of `tests/compatibility/test_served_releases.py` run on no fixture until one has manifest version 5. The generator failed in its only run, on saturated cores. The fixtures also need a recovery, an abort, a void, a restoration and pages.
-   - [K850](bugs/k850-shifted-seeds.md): five seeded tests miss a condition. Rollback seed 716203 got a deposit instead of a receipt at 10d8acba; it is not traced.
+   - [K850](bugs/k850-shifted-seeds.md): six seeded tests miss a condition. Rollback seed 716203 got a deposit instead of a receipt at 10d8acba; it is not traced.
    - The model checker has no time and no cryptography. Most browser tests use a patched lobby. Safari, phones, SSH and systemd are untested.
 5. [K550](bugs/k550-live-without-commits.md), and the other bugs of malicious servers, floods and slow disks: K21, K25, K26, K31 to K33, K40, K46, K187, K224, K255, K271, K280, K299 and K690.
    A malicious server can also seat a member's [older cast](decisions/order-of-casts.md), and open every set at once (K712).

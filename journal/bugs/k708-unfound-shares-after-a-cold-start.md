@@ -14,3 +14,8 @@ Requiring a local copy of every deposit was rejected by reading the code. Sets l
 **Cost.** After an ordinary restart, a server proves no deposit that it lacks until its copy arrives, and may ask a connected device for it. After a change of leader, every server copies the deposits that were in flight.
 
 **What remains.** A deposit is still lost with all of its copies. A server that keeps running while they are destroyed notices within about a minute.
+
+## A fault of this fix
+
+The full suite showed that a restarted server distrusted even the reserve on its own disk, until its first scan. Members who cast in that half second deposited exclusively instead of forming a cluster, in three of four seeds.
+A server now looks each exclusive deposit up as it replays the entry, at one read for each. `tests/simulation/test_snapshots.py` failed without that.

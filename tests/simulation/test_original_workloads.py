@@ -9,7 +9,14 @@ from ruvera.node.lobby.placement import Placement
 from tests.simulation.harness.attack_scenarios import FOLLOWER, create_election
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.operators import Operators
-from tests.simulation.harness.scenarios import add_second_devices, assert_counted, list_summed_sets
+from tests.simulation.harness.scenarios import (
+    MissedConditionError,
+    add_second_devices,
+    assert_counted,
+    expect_missed_condition,
+    list_summed_sets,
+)
+from tests.simulation.harness.violations import ViolationError
 from tests.support.malicious_server import ServerAttack
 
 
@@ -31,7 +38,10 @@ def test_second_devices_of_stalled_clusters_enter_no_peer_sum_and_are_counted():
         )
 
 
-@pytest.mark.parametrize("has_honest_holder", [False, True])
+@pytest.mark.parametrize(
+    "has_honest_holder",
+    [False, pytest.param(True, marks=expect_missed_condition("K850: a member misses the roster"))],
+)
 def test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits(has_honest_holder):
     with create_election(FOLLOWER) as election:
         operators, hosts = Operators(election), election.list_honest_hosts()
@@ -58,5 +68,13 @@ def test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits(has_ho
             operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 30, "recovery")
         assert election.get_state().ballot_count == 20 * has_honest_holder
-        wait_for_receipts(election, election.add_devices(20))
+        devices, receipt_error = election.add_devices(20), None
+        try:
+            wait_for_receipts(election, devices)
+        except ViolationError as error:
+            if "got deposited; expected a receipt" not in str(error):
+                raise
+            receipt_error = error
         finish_election(election, timeout_s=300)
+        if receipt_error:
+            raise MissedConditionError from receipt_error

@@ -160,9 +160,13 @@ class DepositCopier:
             self._restore_timer.start()
 
     def _distrust_deposits(self) -> None:
-        """Rely on none of the recorded deposits before a scan or a search has found it."""
+        """Rely on none of the recorded deposits that this disk lacks, until it is found."""
         deposits = self._context.state.deposits
-        self._mark_missing_reserve(deposits.pending.iterate_deposits(self._first_new_number))
+        self._mark_missing_reserve(
+            deposit
+            for deposit in deposits.pending.iterate_deposits(self._first_new_number)
+            if deposit.is_exclusive and not self._table.has_deposit(deposit.digest)
+        )
         self._first_new_number = deposits.recorded_count
 
     def _mark_missing_reserve(self, deposits: Iterable[RecordedDeposit]) -> None:
