@@ -28,8 +28,10 @@
 
 ## Not run since the fixes
 
-- A campaign of fresh seeds, also with `--low-limits` and pages, and the model checker after K811.
-- On an idle machine: the testers' scripts of K706, K707, K712, K756, K757, K760, K810, K813 and both pages, and most controls. K707's script lost 3 of 149 deposits once after the first fix, and 0 of 88 after the second.
+- A full campaign: only 111 fresh seeds ran on the last code, from 77100000 on, and all passed. The model checker's long searches after K811.
+- Most controls of the testers' scripts, and the scripts of K780, K810 after its last change, K813 and K753. K712's ran only with 7,000 deposits.
+  Three scripts no longer reach their trigger, and have no verdict: K702's wide share, K749's open receipt and K754's outage. The last two wait for a receipt from the unlocked reserve.
+  On the last code, those of K705 to K707, K728, K746 to K748, K750, K752, K755 to K757 and K760 exit with 0. K707's lost 3 of 149 deposits once between its two fixes, and 0 of 88 and of 243 after them.
 - Pages on over five servers or from a browser; K710 and the named root on 200 servers; an election over HTTPS with an unpatched lobby.
 - The fixes that answered the testers (K791, K800, K810 to K813, K820 to K822, K830 to K835) were read by a further model at most, and not attacked on processes.
 
