@@ -221,3 +221,6 @@ Runs N to Q were at a71ab7a2, on a sixth set of machines with a median loop of 9
 
 The leader stayed, and the gateways accepted the backlog, unlike in run M, which had a short grace. But accepting 500,000 devices a minute leaves CPU time for only half as many ballots.
 The goodput collapsed when the gateways neared their 5,000 sessions. We did not trace that, and stopped the run without its devices' reports.
+
+**The sixth question.** With a retry budget, busy gateways that keep their sessions, and deposits by the device's timer, do 200 machines keep their goodput for five minutes at 500,000 a minute, also while a region is cut off, and reach an exact count?
+The changes are first compared on one machine of 32 cores, where each server has a share of a core. Only 200 separate machines have the packets' cost and the real capacity.
