@@ -340,7 +340,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K512 | fixed: an adoption deposed a coordinator whose opening was uncommitted | test_standby.py | [failover-waits](../decisions/failover-waits.md) |
 | K513 | fixed: each slow device delayed another cluster | test_lobby_rules.py | [failover-waits](../decisions/failover-waits.md) |
 | K520 | fixed before any release: in light traffic, fallbacks waited in a gateway's memory, and were lost with its region | test_deposit_backlog.py::test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic | [deposit-feedback](../decisions/deposit-feedback.md#one-rate-for-all-traffic) |
-| K521 | fixed, in the monitor: it required ten hidden ballots of a dropped set that no trustee had released | test_dropped_set_seed.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
+| K521 | fixed, in the monitor: it required ten hidden ballots of a dropped set that no trustee had released | test_excuses.py | [standing-cluster-seeds](../reviews/standing-cluster-seeds.md#after-the-last-fixes) |
 | K530 | fixed, in the monitor: it ignored an outage after a resumption | test_excuses.py | [k530-last-seeds](k530-last-seeds.md) |
 | K531 | fixed: the grace ran while gateways redirected each Open | test_withholding_quorum.py | [k436-too-few-holders](k436-too-few-holders.md) |
 | K532 | a limit that the monitor did not know: a postal mark excludes the restoration of a set | test_dropped_sets.py::test_limit_postal_mark_of_a_dropped_member_excludes_the_restoration | [k533-partly-fetched-deposits](k533-partly-fetched-deposits.md) |

@@ -1,7 +1,8 @@
 """The resumable runner of seeds."""
 
+import pytest
+
 from tests.simulation.campaign import VARIANTS, format_summary, read_results, run_missing_seeds
-from tests.simulation.harness.scenarios import MissedConditionError, expect_missed_condition
 from tests.simulation.run import SCENARIOS, run_seed
 
 SPARSE_SEED = next(index for index, item in enumerate(VARIANTS) if item.scenario_name == "sparse")
@@ -28,9 +29,8 @@ def test_postal_officer_enters_paper_ballots_with_several_questions():
     assert report.failure is None and report.statistics["entry.PaperCounted.accepted"] == 1
 
 
-@expect_missed_condition("K850: the set is restored")
-def test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation():
-    report = run_seed(43_002_598, scenario_name="trustees")
+@pytest.mark.parametrize("seed", [43_002_598, 44_000_086])
+def test_seed_with_a_recovery_without_the_trustees_has_no_violation(seed):
+    """These seeds once had a set that could not return, which test_excuses.py builds directly."""
+    report = run_seed(seed, scenario_name="trustees")
     assert report.failure is None and report.statistics["fault.without_trustees"]
-    if report.statistics["entry.SetRestored.accepted"]:
-        raise MissedConditionError("the seed restores its set")

@@ -174,7 +174,11 @@ def test_receipt_of_a_dropped_set_may_be_lost_only_if_it_cannot_be_restored(
     [set_id] = election.deposits.sets
     assert election.losses.is_receipt_lost(set_id, devices[0].finish_s) == has_other_deposit
     assert not election.losses.is_receipt_lost(set_id, election.world.now_s)
-    if not has_other_deposit:
+    if has_other_deposit:
+        finish_election(election, 200)
+        assert not list_entries(election, SetRestored)
+        assert election.get_state().get_receipt_index(devices[1].row.voter_index) is None
+    else:
         with pytest.raises(ViolationError, match="P1"):
             finish_election(election, 200)
 
@@ -227,6 +231,11 @@ def test_later_peer_sum_may_overlap_a_dropped_set_only_below_the_threshold(
     wait_for_receipts(election, devices + election.add_devices(8, rtt_ms=70.0), 30)
     if confirmation_count < election.manifest.trustee_threshold:
         election.deposits.check_sums()
+        for trustee in election.trustees:
+            trustee.network.rewrite_entry = lambda payload: payload
+        start_trustees(election.trustees)
+        finish_election(election, 200)
+        assert not list_entries(election, SetRestored)
         # The same peer sum is a violation if it precedes the recovery.
         [(set_id, drop)] = election.losses.set_drops.items()
         election.losses.set_drops[set_id] = drop._replace(time_s=election.world.now_s)
