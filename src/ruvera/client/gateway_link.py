@@ -123,6 +123,10 @@ class GatewayLink:
             self._connect_at_s = self._loop.time()
         self._interrupt.cancel()
 
+    def wake(self) -> None:
+        """Make `receive` return, without a change of any timeout."""
+        self._interrupt.cancel()
+
     async def send(self, frame: bytes) -> None:
         """Send `frame` if there is a gateway. A failure disconnects it."""
         if self.gateway is not None:

@@ -92,6 +92,14 @@ class ReserveProver:
         """Start the timer."""
         call_periodically(self._runtime, PEER_TIMEOUT_S, self._renew_confirmation)
 
+    def is_voter_needed(self, voter_index: int, reserve_size: int = RESERVE_SIZE) -> bool:
+        """Return whether the usable reserve is under `reserve_size`, and the voter may fill it."""
+        state = self._machine.committed
+        return self._count_usable_reserve() < reserve_size and (
+            voter_index >= state.amendments.index_count
+            or (state.is_free(voter_index) and not state.has_deposit(voter_index))
+        )
+
     def collect_proof(
         self, join_keys: bytes, select_servers: ServerSelector, on_proof: Callable[[bytes], None]
     ) -> None:
@@ -152,13 +160,10 @@ class ReserveProver:
 
     def _may_sign(self, request: ReserveRequest) -> bool:
         """Return whether the ledger needs no voter of `request` for its reserve."""
-        state = self._machine.committed
         if not self._replica.is_ready or self._replica.contact_age_s >= MAX_CONTACT_GAP_S:
             return False
         return self._count_usable_reserve() >= RESERVE_SIZE or not any(
-            voter >= state.amendments.index_count
-            or (state.is_free(voter) and not state.has_deposit(voter))
-            for voter in list_voter_indexes(request.join_keys)
+            map(self.is_voter_needed, list_voter_indexes(request.join_keys))
         )
 
     def _handle_request(self, sender: int, request: ReserveRequest) -> None:

@@ -5,6 +5,7 @@ from functools import partial
 
 from ruvera.crypto.group import Point
 from ruvera.election.deposit_entries import DepositSummary
+from ruvera.election.limits import MIN_SET_SIZE, RESERVE_SIZE
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.protocol.deposit import (
@@ -22,6 +23,21 @@ def get_election_key(context: NodeContext) -> Point:
     if context.state.election_key is None:
         raise VerificationError("a deposit arrived before the election key")
     return context.state.election_key
+
+
+def is_unexposed_fallback(public: PublicDeposit) -> bool:
+    """Return whether `public` is a fallback that rests only on a reserve certificate."""
+    return not public.is_exclusive and not public.join.header.exposure_count
+
+
+def is_fallback_refused(context: NodeContext, public: PublicDeposit) -> bool:
+    """Return whether this ledger lacks the reserve that the unexposed fallback `public` needs.
+
+    In the grace, no further member may restore the margin against voids, so a set's ten suffice.
+    """
+    size = RESERVE_SIZE if context.state.grace_started_index is None else MIN_SET_SIZE
+    voter_index = public.join.header.voter_index
+    return is_unexposed_fallback(public) and context.reserve.is_voter_needed(voter_index, size)
 
 
 def verify_public_part(context: NodeContext, public: PublicDeposit) -> VerifiedDeposit:
