@@ -7,8 +7,10 @@ from random import Random
 
 import pytest
 
+from ruvera.client.dialer import Dialer
 from ruvera.client.failover import UnreachableError, iterate_servers, run_hedged
 from ruvera.client.gateway_link import FRAME_SLACK_S, PROGRESS_TIMEOUT_S
+from ruvera.client.retry_policy import RetryPolicy
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
@@ -153,7 +155,7 @@ def test_abandoned_failovers_do_not_lead_back_to_the_failed_region(network, late
 
     client = network.create_client(create_connection)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("ruvera.client.failover.HEDGE_DELAY_S", NEVER_S)
+        patch.setattr(RetryPolicy, "compute_hedge_delay_s", lambda _: NEVER_S)
         assert network.run_coroutine(client.cast(0)).receipt
     assert sum(bool(connection.sent) for connection in network.connections) == 2
 
@@ -180,19 +182,29 @@ def test_hedged_results_that_finish_together_are_discarded(network, ledger):
     assert sorted([name, *discarded_names]) == ["server-0", "server-1"]
 
 
-def test_second_failed_hedge_does_not_skip_the_backoff(network, ledger):
+def dial_with_delays(network, connector, server_count, delays_s):
+    """Try `server_count` servers. `delays_s` replace the policy's delays after resets."""
+
+    async def dial_servers():
+        await Dialer(connector, policy).connect(
+            iter(network.ledger.manifest.servers[:server_count])
+        )
+
+    policy = RetryPolicy(1.0, lambda: CAST_TIMEOUT_S, lambda: 0.5)
+    policy.record_unanswered_failure = iter(delays_s).__next__
+    with pytest.raises(UnreachableError):
+        network.run_coroutine(dial_servers())
+
+
+def test_second_failed_hedge_does_not_skip_the_backoff(network):
     async def reset_connection(_server):
         start_times_s.append(network.clock.now_s)
         await asyncio.sleep(max(0.1, 2 - network.clock.now_s))
         raise ConnectionResetError
 
     start_times_s = []
-    hedged_request = run_hedged(
-        ledger.manifest.servers[:4], reset_connection, record_error=lambda _: 10.0
-    )
-    with pytest.raises(UnreachableError):
-        network.run_coroutine(hedged_request)
-    assert start_times_s[2:] == pytest.approx([12.0, 22.1])
+    dial_with_delays(network, reset_connection, 4, [10.0] * 3)
+    assert start_times_s == pytest.approx([0, 1, 11, 21])
 
 
 @pytest.mark.parametrize("timeout_s", [0.5, 5.0, 6.0, 7.0])
@@ -217,8 +229,14 @@ def test_outage_ends_with_vote_again_at_the_deadline(network, create_connection)
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
     if network.connections[0].sent:
         assert max(network.compute_intervals_s()) == pytest.approx(PROGRESS_TIMEOUT_S, abs=2)
-    else:
+    elif network.connections[0].connect_error:
         assert max(network.compute_intervals_s()) < frames.MAX_BACKOFF_S + 0.01
+    else:
+        for attempt, interval_s in zip(
+            network.connections, network.compute_intervals_s(), strict=False
+        ):
+            remaining_s = CAST_TIMEOUT_S - attempt.start_s
+            assert interval_s < max(remaining_s / 3, frames.MAX_BACKOFF_S) + 0.01
 
 
 def test_outage_is_polled_with_bounded_jittered_backoff(network):
@@ -268,14 +286,6 @@ def test_cast_after_a_failed_one_need_not_begin_in_the_preferred_region(network)
     assert first_regions[0] == 0 and any(first_regions)
 
 
-def test_reset_before_tls_is_never_retried_at_once(network):
-    network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
-    for interval_s, minimum_s in zip(
-        network.compute_intervals_s()[:6], [0.25, 0.5, 1, 2, 2.5, 2.5], strict=True
-    ):
-        assert minimum_s < interval_s < 2 * minimum_s
-
-
 def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):
     result = network.cast_ballot(
         lambda server: (
@@ -288,18 +298,14 @@ def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):
     assert network.clock.now_s == pytest.approx(9.0)
 
 
-def test_hedges_that_are_reset_together_cost_one_backoff(network, ledger):
+def test_hedges_that_are_reset_together_cost_one_backoff(network):
     async def reset_connection(_server):
         start_times_s.append(network.clock.now_s)
         await asyncio.sleep(max(0.1, 10 - network.clock.now_s))
         raise ConnectionResetError
 
-    start_times_s, delays_s = [], iter([0.5, 2, 8, 20, 20])
-    hedged_request = run_hedged(
-        ledger.manifest.servers[:5], reset_connection, record_error=lambda _: next(delays_s)
-    )
-    with pytest.raises(UnreachableError):
-        network.run_coroutine(hedged_request)
+    start_times_s = []
+    dial_with_delays(network, reset_connection, 5, [2, 8, 20, 20, 20])
     assert start_times_s == pytest.approx([0, 1, 3.5, 8.5, 10.5])
 
 

@@ -8,6 +8,7 @@ import pytest
 from aiohttp import web
 
 from ruvera.client import failover, gateway_link
+from ruvera.client.retry_policy import RetryPolicy
 from ruvera.client.state_store import MemoryStateStore
 from ruvera.client.voter import VoterClient
 from ruvera.errors import VerificationError
@@ -78,6 +79,7 @@ class NetworkVoter(LocalVoter):
 def start_network_voters(tmp_path, caplog, monkeypatch):
     monkeypatch.setattr(gateway_link, "FRAME_SLACK_S", CAST_TIMEOUT_S)
     monkeypatch.setattr(failover, "HEDGE_DELAY_S", CAST_TIMEOUT_S)
+    monkeypatch.setattr(RetryPolicy, "compute_hedge_delay_s", lambda _: CAST_TIMEOUT_S)
     listeners = [socket.create_server((HOST, 0)) for _ in range(SERVER_COUNT)]
     ports = [(listener.getsockname()[1], 0) for listener in listeners]
     ledger = create_open_ledger(SERVER_COUNT, ports=ports)

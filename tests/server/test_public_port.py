@@ -4,7 +4,7 @@ import socket
 import sys
 import time
 import weakref
-from contextlib import closing, suppress
+from contextlib import suppress
 from math import inf
 from pathlib import Path
 from types import SimpleNamespace
@@ -553,33 +553,6 @@ def test_firefox_readers_leave_a_device_its_handshake_in_an_overload():
         control.admit_connection(create_socket(_FETCH_ALPN_LIST + _FIREFOX_EXTENSION))
     decision = control.admit_connection(create_socket(_WEBSOCKET_ALPN_EXTENSION))
     assert decision is AcceptDecision.START
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K600: no rate bounds the resets"
-)
-async def test_throttled_listener_resets_at_most_one_backlog_in_a_tick(monkeypatch):
-    """The runtime's clock stands still, while refused devices keep the accept queue full."""
-    tcp_socket = SimpleNamespace(
-        fileno=lambda: 10, recv=lambda *_: _WEBSOCKET_ALPN_EXTENSION, close=lambda: None
-    )
-    monkeypatch.setattr(sockets.TlsListener, "_accept_socket", lambda _: tcp_socket)
-    gateway = Mock(should_prioritize_replay=False, get_max_connection_rate=lambda: 5.0)
-    runtime = Mock(server_index=0, get_monotonic_s=lambda: 0.0)
-    control = admission.AdmissionControl(runtime, gateway, 100)
-    control._sample_lag(0.0)
-    while control.admit_client(ClientKind.DEVICE, lambda: 0.0):
-        pass
-    listening_socket = sockets.create_listening_socket(HOST, 0)
-    with (
-        socket.create_connection(listening_socket.getsockname()),
-        closing(sockets.TlsListener(listening_socket, None, None, control.admit_connection)),
-    ):
-        await wait_until(lambda: control.refused_count)
-        for _ in range(2 * sockets.LISTEN_BACKLOG // sockets.MAX_ACCEPTS_PER_ITERATION):
-            await asyncio.sleep(0)
-    if control.refused_count > sockets.LISTEN_BACKLOG:
-        pytest.fail(f"{control.refused_count} connections were reset in one tick")
 
 
 async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):

@@ -1,16 +1,15 @@
-"""Server selection, backoff and hedged requests."""
+"""Server selection and hedged requests."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain, count, islice
 from random import Random
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from ruvera.client.progress import MIN_BYTES_PER_S, observe_progress
 from ruvera.election.manifest import Manifest, ServerInfo
 from ruvera.errors import RuveraError
-from ruvera.protocol.frames import MAX_BACKOFF_S
 
 T = TypeVar("T")
 
@@ -19,9 +18,6 @@ HEDGE_DELAY_FACTOR = 2.5
 MAX_HEDGE_DELAY_S = 5.0
 # A request with its TLS handshake spans about this many iterations of the event loop.
 REQUEST_ITERATION_COUNT = 10
-IMMEDIATE_RETRY_COUNT = 3
-INITIAL_BACKOFF_S = 0.5
-RETRY_AFTER_JITTER = 0.2
 _MAX_EXPONENT = 16
 
 
@@ -46,37 +42,6 @@ def iterate_servers(manifest: Manifest, region: int | None, rng: Random) -> Iter
             yield servers[index % len(servers)]
 
 
-class Backoff:
-    """Jittered exponential delays between a device's connections, up to MAX_BACKOFF_S."""
-
-    def __init__(self, rng: Random) -> None:
-        self._rng = rng
-        self._failure_count = 0
-
-    def reset(self) -> None:
-        """Forget earlier failures."""
-        self._failure_count = 0
-
-    def record_failure(self, retry_after_s: float = 0.0) -> float:
-        """Return the delay before the next connection, at least the server's `retry_after_s`."""
-        exponent = min(self._failure_count - IMMEDIATE_RETRY_COUNT, _MAX_EXPONENT)
-        self._failure_count += 1
-        limit_s = 0.0 if exponent < 0 else min(INITIAL_BACKOFF_S * 2.0**exponent, MAX_BACKOFF_S)
-        jitter = self._rng.random()
-        return max(limit_s * (1 + jitter) / 2, retry_after_s * (1 + RETRY_AFTER_JITTER * jitter))
-
-    def record_connect_error(self, error: OSError) -> float:
-        """Return the delay before the next connection, after one failed with `error` before TLS.
-
-        A server that has no free connection resets it at that point, so no retry is immediate.
-        """
-        if isinstance(error, TimeoutError):
-            return 0.0
-        if isinstance(error, ConnectionResetError):
-            self._failure_count = max(self._failure_count, IMMEDIATE_RETRY_COUNT)
-        return self.record_failure()
-
-
 @dataclass(slots=True)
 class _Download:
     """`byte_count` is what the request to `server` has received in the current wait."""
@@ -92,15 +57,14 @@ async def run_hedged(
     servers: Iterable[ServerInfo],
     request: Callable[[ServerInfo], Awaitable[T]],
     discard: Callable[[T], Awaitable[None]] | None = None,
-    record_error: Callable[[OSError], float] = lambda _: 0.0,
     batch_factor: int = 1,
 ) -> T:
     """Return the first result of `request` on any of `servers`, or raise UnreachableError.
 
-    The next request starts after a growing hedge delay or, if one raises OSError, after the delay
-    that `record_error` returns. A slow request is not cancelled by its hedge, since the slow link
-    may be the client's own. `discard` releases each result that is not returned. Each hedge starts
-    `batch_factor` times as many requests as the previous one.
+    The next request starts after a growing hedge delay, or as soon as one raises OSError. A slow
+    request is not cancelled by its hedge, since the slow link may be the client's own. `discard`
+    releases each result that is not returned. Each hedge starts `batch_factor` times as many
+    requests as the previous one.
 
     While a body arrives, the hedge delay grows without a limit. A hedge then only tests whether the
     server or the client's link is slow, and is cancelled unless it is much faster.
@@ -112,9 +76,6 @@ async def run_hedged(
     last_failure = "no server is left to try"
     hedge_delay_s, hedge_count, batch_size = HEDGE_DELAY_S, 0, 1
     loop = asyncio.get_running_loop()
-    # Requests that started before the current backoff do not add to it when they fail too.
-    earlier_tasks: set[asyncio.Future[T]] = set()
-    resume_s = loop.time()
     try:
         while (batch := list(islice(remaining_servers, batch_size))) or tasks:
             downloads = {task: downloads[task] for task in tasks}
@@ -144,10 +105,6 @@ async def run_hedged(
                 except OSError as error:
                     tasks.remove(finished)
                     last_failure = str(error) or type(error).__name__
-                    if finished not in earlier_tasks and (delay_s := record_error(error)):
-                        earlier_tasks, resume_s = set(tasks), loop.time() + delay_s
-                    if (delay_s := resume_s - loop.time()) > 0:
-                        await (_wait_for_first(tasks, delay_s) if tasks else asyncio.sleep(delay_s))
                     continue
                 # `finished` stays in `tasks` across this await, so a cancellation discards it.
                 await cancel_tasks(tasks, discard, finished)
@@ -161,10 +118,10 @@ async def run_hedged(
 async def _wait_for_bytes(
     tasks: list[asyncio.Future[T]], downloads: dict[asyncio.Future[T], _Download], timeout_s: float
 ) -> bool:
-    """Wait as `_wait_for_first`. Return whether no task is done, but a body has been arriving."""
+    """Wait as `wait_for_first`. Return whether no task is done, but a body has been arriving."""
     for download in downloads.values():
         download.byte_count = 0
-    await _wait_for_first(tasks, timeout_s)
+    await wait_for_first(tasks, timeout_s)
     has_bytes = any(item.byte_count > MIN_BYTES_PER_S * timeout_s for item in downloads.values())
     return has_bytes and not any(task.done() for task in tasks)
 
@@ -177,7 +134,7 @@ def _list_redundant_tasks(downloads: dict[asyncio.Future[T], _Download]) -> list
     return tasks[tasks.index(kept_task) + 1 :]
 
 
-async def _wait_for_first(tasks: list[asyncio.Future[T]], timeout_s: float) -> None:
+async def wait_for_first(tasks: list[asyncio.Future[Any]], timeout_s: float) -> None:
     """Wait until one of `tasks` is done, for `timeout_s`, or longer if the event loop lags.
 
     A late timer shows that this process is the slow party, and a hedge would only add to its load.

@@ -2,20 +2,21 @@
 
 import asyncio
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
 from math import inf
 from random import Random
-from typing import Any, NamedTuple
+from typing import Any
 
-from ruvera.client.failover import Backoff, cancel_tasks, run_hedged
-from ruvera.client.transport import CONNECT_ROUND_TRIP_COUNT, Connection, Connector
+from ruvera.client.dialer import Dialer, Gateway, close_gateway
+from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks
+from ruvera.client.retry_policy import RetryPolicy
+from ruvera.client.transport import Connector
 from ruvera.election.manifest import ServerInfo
 from ruvera.protocol.frames import WaitReason
 
 logger = logging.getLogger(__name__)
 
-CONNECT_TIMEOUT_S = 20.0
 # The next connection's handshakes add two round trips. See journal/decisions/gateway-failover.md.
 FRAME_SLACK_S = 0.15
 MAX_FRAME_SLACK_S = 12.0
@@ -49,14 +50,6 @@ def compute_queued_timeout_s(remaining_s: float, progress_timeout_s: float) -> f
     return max(progress_timeout_s, min(QUEUED_PROGRESS_TIMEOUT_S, remaining_s / 3))
 
 
-class Gateway(NamedTuple):
-    """An open connection, and the round trip time of its handshakes."""
-
-    server: ServerInfo
-    connection: Connection
-    round_trip_s: float
-
-
 class GatewayLink:
     """Keeps `gateway` connected to one of the endless `servers` while the caller is in `receive`.
 
@@ -64,9 +57,15 @@ class GatewayLink:
     frame has still not arrived. A false suspicion thus costs a handshake and no progress.
     """
 
-    def __init__(self, servers: Iterator[ServerInfo], connector: Connector, rng: Random) -> None:
+    def __init__(
+        self,
+        servers: Iterator[ServerInfo],
+        connector: Connector,
+        rng: Random,
+        get_remaining_s: Callable[[], float],
+    ) -> None:
         self.gateway: Gateway | None = None
-        self.backoff = Backoff(rng)
+        self.retry_policy = RetryPolicy(HEDGE_DELAY_S, get_remaining_s, rng.random)
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
         self.is_gateway_busy = False
@@ -77,7 +76,7 @@ class GatewayLink:
         self._servers, self._next_server = servers, next(servers)
         self._candidates: list[ServerInfo] = []
         self._last_region: int | None = None
-        self._connector = connector
+        self._dialer = Dialer(connector, self.retry_policy)
         self._rng = rng
         self._loop = asyncio.get_running_loop()
         self._frame_slack_s = FRAME_SLACK_S
@@ -99,7 +98,7 @@ class GatewayLink:
         """Start a failover unless the gateway sends a frame within `delay_s`."""
         if self.gateway is not None:
             if reason is WaitReason.LOBBY:
-                self.backoff.reset()  # The gateway has admitted the cast.
+                self.retry_policy.record_progress()  # The gateway has admitted the cast.
             if reason is WaitReason.QUEUED:
                 self._was_queued = True
                 if not self._was_referred:
@@ -116,7 +115,7 @@ class GatewayLink:
 
     def interrupt(self) -> None:
         """Make `receive` return, and forget the delays that earlier failures caused."""
-        self.backoff.reset()
+        self._dialer.start_cast()
         self.record_progress()
         self._frame_slack_s = FRAME_SLACK_S
         if self.gateway is None:
@@ -175,7 +174,7 @@ class GatewayLink:
 
         An idle link also waits for a random time, unless its gateway has named the next server.
         """
-        delay_s = self.backoff.record_failure(retry_after_s)
+        delay_s = self.retry_policy.record_failure(retry_after_s)
         if self.gateway is not None and self._progress_s == inf and not self._preferred_servers:
             range_s = (
                 BUSY_IDLE_RECONNECT_DELAYS_S
@@ -205,9 +204,7 @@ class GatewayLink:
             self._candidates = self._preferred_servers.copy()
             servers = chain(self._preferred_servers, self._iterate_candidates())
             self._is_connect_referred, self._preferred_servers = bool(self._preferred_servers), []
-            self._connect_task = asyncio.create_task(
-                run_hedged(servers, self._connect, _close_unused, self.backoff.record_connect_error)
-            )
+            self._connect_task = asyncio.create_task(self._dialer.connect(servers))
         return self._connect_task
 
     def _iterate_candidates(self) -> Iterator[ServerInfo]:
@@ -238,15 +235,9 @@ class GatewayLink:
         timeout_s = None if self._connect_task else self._connect_at_s - self._loop.time()
         await asyncio.wait(events, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
 
-    async def _connect(self, server: ServerInfo) -> Gateway:
-        start_s = self._loop.time()
-        async with asyncio.timeout(CONNECT_TIMEOUT_S):
-            connection = await self._connector(server)
-        return Gateway(server, connection, (self._loop.time() - start_s) / CONNECT_ROUND_TRIP_COUNT)
-
     async def _cancel_connect(self) -> None:
         if self._connect_task is not None:
-            await cancel_tasks([self._connect_task], _close_unused)
+            await cancel_tasks([self._connect_task], close_gateway)
             self._connect_task = None
 
     async def _close_gateway(self, reason: str) -> None:
@@ -258,7 +249,3 @@ class GatewayLink:
             logger.info("leaving server %s: %s", gateway.server.name, reason)
             self.gateway = None
             await gateway.connection.close()
-
-
-async def _close_unused(gateway: Gateway) -> None:
-    await gateway.connection.close()

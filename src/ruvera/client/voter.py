@@ -11,10 +11,10 @@ from math import ceil
 from random import Random, SystemRandom
 from typing import Self
 
+from ruvera.client.dialer import Gateway
 from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks, iterate_servers
 from ruvera.client.fan_out import iterate_replies
 from ruvera.client.gateway_link import (
-    Gateway,
     GatewayLink,
     compute_progress_timeout_s,
     compute_queued_timeout_s,
@@ -224,7 +224,8 @@ class VoterClient:
         region = None if self.device.has_failed_cast else self._region
         servers = iterate_servers(self._manifest, region, self._rng)
         idle_deadline_s = asyncio.get_running_loop().time() + IDLE_TIMEOUT_S
-        async with aclosing(GatewayLink(servers, self._connector, self._rng)) as link:
+        link = GatewayLink(servers, self._connector, self._rng, self._get_remaining_s)
+        async with aclosing(link):
             self._link = link
             while True:
                 await self._wait_until_durable()
@@ -233,6 +234,11 @@ class VoterClient:
                     await link.receive()
                 elif await self._exchange_frames(link, link.gateway, idle_deadline_s):
                     return
+
+    def _get_remaining_s(self) -> float:
+        """Return the time until the grace or the cast ends."""
+        duration_s = self.device.get_cast_duration_s() if self.device.is_casting else 0.0
+        return min(self.device.get_time_until_grace_end_s(), CAST_TIMEOUT_S - duration_s)
 
     async def _exchange_frames(
         self, link: GatewayLink, gateway: Gateway, idle_deadline_s: float
@@ -311,7 +317,7 @@ class VoterClient:
             await link.disconnect("the state of the reply is not stored")
             return False
         if self.device.stage is not previous_stage:
-            link.backoff.reset()
+            link.retry_policy.record_progress()
             link.record_progress()
         if self.device.status is not None and not self.device.is_casting:
             link.record_progress(is_idle=True)

@@ -20,7 +20,8 @@ MAX_SERVER_FRAME_BYTES = 1024 * 1024
 
 # A gateway sends its next frame within this time, unless a frame announces a longer one.
 DEFAULT_NEXT_FRAME_S = 1.25
-# The longest delay after a failed connection, unless a full gateway asks for a longer one.
+# The longest delay after leaving a gateway, unless it asks for a longer one. A device that no
+# server answers waits longer: see `ruvera.client.retry_policy`.
 MAX_BACKOFF_S = 5.0
 # After failed connections, Chromium delays each new WebSocket by up to 5 s more.
 MAX_RECONNECT_DELAY_S = MAX_BACKOFF_S + 5.0

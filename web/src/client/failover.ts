@@ -1,18 +1,12 @@
-/** Server selection, backoff and hedged requests, as in `ruvera.client.failover`. */
+/** Server selection and hedged requests, as in `ruvera.client.failover`. */
 
 import { getItem } from "../arrays.ts";
 import type { Server } from "../election/manifest.ts";
+import { computeBackoffMs, HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_MS } from "./retry-policy.ts";
 import { sleep } from "./timers.ts";
 
 export const HEDGE_DELAY_MS = 1000;
-const HEDGE_DELAY_FACTOR = 2.5;
-const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
-const IMMEDIATE_RETRY_COUNT = 3;
-const INITIAL_BACKOFF_MS = 500;
-// `MAX_BACKOFF_S` of `ruvera.protocol.frames`.
-export const MAX_BACKOFF_MS = 5000;
-const RETRY_AFTER_JITTER = 0.2;
 
 /** Every server that was tried failed to answer. */
 export class UnreachableError extends Error {}
@@ -50,19 +44,18 @@ export class ServerRotation {
   /**
    * Returns the first result of `request`, starting at the server that answered last.
    *
-   * The next request starts after a hedge delay or, if one fails, after the next delay of
-   * `backoff`. A hedge does not cancel a slow request, since the slow link may be the
+   * The next request starts after a hedge delay or, if one fails, after a
+   * backoff. A hedge does not cancel a slow request, since the slow link may be the
    * client's own. The signal of every request but the returned one is aborted. Throws
    * UnreachableError once `signal` aborts.
    */
   async runHedged<T>(
     request: (server: Server, signal: AbortSignal) => Promise<T>,
     signal: AbortSignal,
-    backoff = new Backoff(),
-    hedgeDelayMs = HEDGE_DELAY_MS,
   ): Promise<T> {
     const controllers = new Set<AbortController>();
     const requests: Promise<{ value: T; index: number; controller: AbortController }>[] = [];
+    let failureCount = 0;
     let retryDelay = Promise.resolve();
     const finished = new AbortController();
     const abortRequests = () => {
@@ -72,7 +65,7 @@ export class ServerRotation {
     try {
       const stopSignal = AbortSignal.any([signal, finished.signal]);
       while (requests.length < MAX_HEDGED_REQUESTS && !stopSignal.aborted) {
-        const delayMs = hedgeDelayMs * HEDGE_DELAY_FACTOR ** requests.length;
+        const delayMs = HEDGE_DELAY_MS * HEDGE_DELAY_FACTOR ** requests.length;
         const startMs = performance.now();
         const index = this.#index++;
         const controller = new AbortController();
@@ -86,7 +79,10 @@ export class ServerRotation {
         const failure = pending.catch(() => {
           if (stopSignal.aborted) return;
           const elapsedMs = performance.now() - startMs;
-          retryDelay = sleep(backoff.recordFailure(0) - elapsedMs, stopSignal);
+          retryDelay = sleep(
+            computeBackoffMs(failureCount++, Math.random()) - elapsedMs,
+            stopSignal,
+          );
         });
         if (requests.length === MAX_HEDGED_REQUESTS) break;
         await Promise.race([failure, hedgeDelay]);
@@ -104,6 +100,12 @@ export class ServerRotation {
     }
   }
 
+  /** Advances the rotation. `markAnswered` returns it to `server`, so that no hedge skips one. */
+  takeServer(): { server: Server; markAnswered: () => void } {
+    const index = this.#index++;
+    return { server: this.#getServer(index), markAnswered: () => (this.#index = index) };
+  }
+
   /** Returns up to `count` distinct servers, spread over the regions. */
   listServers(count: number): Server[] {
     const servers = Array.from({ length: count }, (_, offset) =>
@@ -115,22 +117,5 @@ export class ServerRotation {
   #getServer(index: number): Server {
     const servers = getItem(this.#regions, index % this.#regions.length);
     return getItem(servers, Math.floor(index / this.#regions.length) % servers.length);
-  }
-}
-
-/** Jittered exponential delays between a device's connections, up to MAX_BACKOFF_MS. */
-export class Backoff {
-  #failureCount = 0;
-
-  reset(): void {
-    this.#failureCount = 0;
-  }
-
-  /** Returns the delay before the next connection, at least the server's `retryAfterMs`. */
-  recordFailure(retryAfterMs: number): number {
-    const exponent = this.#failureCount++ - IMMEDIATE_RETRY_COUNT;
-    const limitMs = exponent < 0 ? 0 : Math.min(INITIAL_BACKOFF_MS * 2 ** exponent, MAX_BACKOFF_MS);
-    const jitter = Math.random();
-    return Math.max((limitMs * (1 + jitter)) / 2, retryAfterMs * (1 + RETRY_AFTER_JITTER * jitter));
   }
 }

@@ -1,13 +1,13 @@
 /** A connection to one gateway at a time, with failover, as in `ruvera.client.gateway_link`. */
 
 import type { Server } from "../election/manifest.ts";
-import { Connection } from "./connection.ts";
-import { Backoff, type ServerRotation } from "./failover.ts";
-import { sleep } from "./timers.ts";
+import { CONNECT_ROUND_TRIP_COUNT, Connection } from "./connection.ts";
+import { Dialer } from "./dialer.ts";
+import type { ServerRotation } from "./failover.ts";
+import { RetryPolicy } from "./retry-policy.ts";
 
-const CONNECT_TIMEOUT_MS = 20_000;
-// A WebSocket takes three round trips to open, which is 1.5 s on a slow phone.
-const CONNECT_HEDGE_DELAY_MS = 2000;
+// As in Python, a connection is hedged after 0.5 s for each of its round trips.
+const CONNECT_HEDGE_DELAY_MS = 500 * CONNECT_ROUND_TRIP_COUNT;
 // The next connection's handshakes add three round trips. See journal/decisions/gateway-failover.md.
 const FRAME_SLACK_MS = 150;
 const MAX_FRAME_SLACK_MS = 12_000;
@@ -43,12 +43,13 @@ export function computeQueuedTimeoutMs(remainingMs: number, progressTimeoutMs: n
  * frame has still not arrived. A false suspicion thus costs a handshake and no progress.
  */
 export class GatewayLink {
-  readonly backoff = new Backoff();
+  readonly retryPolicy: RetryPolicy;
   connection: Connection | null = null;
   isClosed = false;
   isGatewayBusy = false;
   progressTimeoutMs = PROGRESS_TIMEOUT_MS;
   queuedTimeoutMs = QUEUED_PROGRESS_TIMEOUT_MS;
+  readonly #dialer: Dialer;
   #nextConnection: Connection | null = null;
   #connecting: AbortController | null = null;
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
@@ -67,9 +68,14 @@ export class GatewayLink {
   /** Starts to connect. `getFirstFrame` returns the frame for each upgrade request, if any. */
   constructor(
     private readonly rotation: ServerRotation,
-    private readonly getFirstFrame: () => Uint8Array | null,
+    getFirstFrame: () => Uint8Array | null,
+    getRemainingMs: () => number,
   ) {
-    void this.#connect();
+    this.retryPolicy = new RetryPolicy(CONNECT_HEDGE_DELAY_MS, getRemainingMs);
+    this.#dialer = new Dialer(rotation, this.retryPolicy, (server, signal) =>
+      Connection.open(this.#preferredServers.pop() ?? server, signal, getFirstFrame()),
+    );
+    this.#connect();
   }
 
   /** Restarts the timeout for the next step on this gateway, or stops it if `isIdle`. */
@@ -94,7 +100,7 @@ export class GatewayLink {
 
   /** Makes `receive` return, and forgets the delays that earlier failures caused. */
   interrupt(): void {
-    this.backoff.reset();
+    this.#dialer.startCast();
     this.recordProgress();
     this.#frameSlackMs = FRAME_SLACK_MS;
     this.#isInterrupted = true;
@@ -135,7 +141,7 @@ export class GatewayLink {
   disconnect(retryAfterMs = 0, nextServer?: Server): void {
     // Otherwise malicious gateways could keep referring the device to each other.
     this.#preferredServers = nextServer && !this.#wasReferred ? [nextServer] : [];
-    let delayMs = this.backoff.recordFailure(retryAfterMs);
+    let delayMs = this.retryPolicy.recordFailure(retryAfterMs);
     if (this.connection && this.#progressMs === Infinity && this.#preferredServers.length === 0) {
       const [minMs, maxMs] = this.isGatewayBusy
         ? BUSY_IDLE_RECONNECT_DELAYS_MS
@@ -179,33 +185,16 @@ export class GatewayLink {
     this.#isConnectReferred = this.#preferredServers.length > 0;
     // Abandoned failovers advance the rotation too, and may have brought it back to that region.
     this.rotation.skipServer(this.#lastRegion);
-    void this.#connect();
+    this.#connect();
   }
 
-  async #connect(): Promise<void> {
-    const controller = (this.#connecting = new AbortController());
-    while (this.#connecting === controller) {
-      const timeout = AbortSignal.any([controller.signal, AbortSignal.timeout(CONNECT_TIMEOUT_MS)]);
-      const connection = await this.rotation
-        .runHedged(
-          (server, signal) =>
-            Connection.open(this.#preferredServers.pop() ?? server, signal, this.getFirstFrame()),
-          timeout,
-          this.backoff,
-          CONNECT_HEDGE_DELAY_MS,
-        )
-        .catch(() => null);
-      if (this.#connecting !== controller) {
-        connection?.close();
-      } else if (connection) {
-        connection.onActivity = () => this.#notifyReceiver?.();
-        this.#nextConnection = connection;
-        connection.onActivity();
-        return;
-      } else {
-        await sleep(this.backoff.recordFailure(0), timeout);
-      }
-    }
+  #connect(): void {
+    this.#connecting = new AbortController();
+    this.#dialer.connect(this.#connecting.signal, (connection) => {
+      connection.onActivity = () => this.#notifyReceiver?.();
+      this.#nextConnection = connection;
+      connection.onActivity();
+    });
   }
 
   #cancelConnect(): void {

@@ -205,13 +205,22 @@ export class VoterClient {
   #startRun(): Promise<CastResult | null> {
     if (!this.#run) {
       const { device } = this;
-      const link = new GatewayLink(this.lookup.rotation, () =>
-        device.canBuildHello ? null : encodeDeviceFrame(device.buildOpen()),
+      const link = new GatewayLink(
+        this.lookup.rotation,
+        () => (device.canBuildHello ? null : encodeDeviceFrame(device.buildOpen())),
+        () => this.#getRemainingMs(),
       );
       this.#run = { link, result: this.#runDevice(link) };
       void this.#prepareBallot(link);
     }
     return this.#run.result;
+  }
+
+  /** Returns the time until the grace or the cast ends. */
+  #getRemainingMs(): number {
+    const { device } = this;
+    const durationMs = device.isActive ? device.getCastDurationMs() : 0;
+    return Math.min(device.getTimeUntilGraceEndMs(), CAST_TIMEOUT_MS - durationMs);
   }
 
   #stopRun(): void {
@@ -292,7 +301,7 @@ export class VoterClient {
     } else if (step.retryAfterMs !== undefined) {
       link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
-      if (device.stage !== stage) link.backoff.reset();
+      if (device.stage !== stage) link.retryPolicy.recordProgress();
       const isIdle = device.status !== null && !device.isActive;
       if (device.stage !== stage || isIdle) link.recordProgress(isIdle);
       if (step.frame) link.connection?.send(encodeDeviceFrame(step.frame));
@@ -302,7 +311,7 @@ export class VoterClient {
       link.isGatewayBusy = device.isGatewayBusy;
       link.queuedTimeoutMs = computeQueuedTimeoutMs(remainingMs, link.progressTimeoutMs);
       link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
-      if (step.waitReason === "lobby") link.backoff.reset(); // The gateway has admitted the cast.
+      if (step.waitReason === "lobby") link.retryPolicy.recordProgress(); // The gateway has admitted the cast.
       if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();
       this.#reportProgress(true, step.waitReason);
     }

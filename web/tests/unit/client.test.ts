@@ -1,12 +1,13 @@
 import "fake-indexeddb/auto";
 import { afterEach, beforeEach, describe, expect, test, vi } from "vitest";
 import { Connection } from "../../src/client/connection.ts";
-import { Backoff, ServerRotation, UnreachableError } from "../../src/client/failover.ts";
+import { ServerRotation, UnreachableError } from "../../src/client/failover.ts";
 import {
   computeProgressTimeoutMs,
   computeQueuedTimeoutMs,
   GatewayLink,
 } from "../../src/client/gateway-link.ts";
+import { RetryPolicy } from "../../src/client/retry-policy.ts";
 import { listRowKeys, readRow, updateRow } from "../../src/client/row-log.ts";
 import { StateStore, SupersededError } from "../../src/client/state-store.ts";
 import { sleep } from "../../src/client/timers.ts";
@@ -50,8 +51,8 @@ describe("ServerRotation", () => {
   });
 });
 
-test("Backoff retries at once, then waits a bounded time, and honours retry-after", () => {
-  const backoff = new Backoff();
+test("RetryPolicy retries at once, then waits a bounded time, and honours retry-after", () => {
+  const backoff = new RetryPolicy(1000, () => 0);
   const delaysMs = Array.from({ length: 2000 }, () => backoff.recordFailure(0));
   expect(delaysMs.slice(0, 3)).toEqual([0, 0, 0]);
   expect(Math.min(...delaysMs.slice(3))).toBeGreaterThanOrEqual(250);
@@ -67,7 +68,11 @@ describe("GatewayLink", () => {
       const connection = { server, frames: [], isOpen: true, roundTripMs: 70, close: vi.fn() };
       return Promise.resolve(connection as unknown as Connection);
     });
-    const link = new GatewayLink(new ServerRotation(manifest.servers), () => null);
+    const link = new GatewayLink(
+      new ServerRotation(manifest.servers),
+      () => null,
+      () => 260_000,
+    );
     await link.receive();
     return { link, open };
   }

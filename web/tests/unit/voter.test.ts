@@ -5,8 +5,9 @@ import { base64 } from "@scure/base";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { getItem } from "../../src/arrays.ts";
 import { bytesToHex } from "../../src/bytes.ts";
-import { MAX_BACKOFF_MS, ServerRotation } from "../../src/client/failover.ts";
+import { ServerRotation } from "../../src/client/failover.ts";
 import { Lookup } from "../../src/client/lookup.ts";
+import { MAX_BACKOFF_MS } from "../../src/client/retry-policy.ts";
 import { StorageError } from "../../src/client/row-log.ts";
 import { sleep } from "../../src/client/timers.ts";
 import { VoterClient } from "../../src/client/voter.ts";
@@ -78,13 +79,14 @@ beforeEach(() => {
   vi.spyOn(console, "info").mockReturnValue();
   vi.stubGlobal("fetch", () => Promise.reject(new TypeError("offline")));
   vi.stubGlobal("WebSocket", MockSocket);
-  vi.stubGlobal("navigator", { userAgent: "Gecko/20100101 Firefox/140.0" });
+  vi.stubGlobal("navigator", { userAgent: "Gecko/20100101 Firefox/140.0", onLine: true });
   sockets = [];
   isReachable = () => true;
   getReply = (tag) => (tag === "open" ? WELCOME : COUNTED);
 });
 afterEach(() => {
   client.close();
+  vi.restoreAllMocks();
   vi.useRealTimers();
 });
 
@@ -312,22 +314,29 @@ test("still tries to erase the stored attempt after a failed write", async () =>
   expect(decodeDeviceState(savedState)).toMatchObject({ attempt: null, is_exclusive: true });
 });
 
-test("keeps trying without the election key, at bounded intervals", async () => {
-  const attemptTimesMs: number[] = [];
-  isReachable = () => attemptTimesMs.push(Date.now()) > 0 && Date.now() > 200_000;
-  vi.stubGlobal("fetch", () =>
-    isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
-  );
-  await loadClient();
-  const result = client.cast([[1]], options);
-  await vi.advanceTimersByTimeAsync(200_000);
-  const intervalsMs = attemptTimesMs
-    .slice(1)
-    .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
-  expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(MAX_BACKOFF_MS);
-  expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
-  expect(await waitForResult(result, 10)).toMatchObject({ reason: "already_voted" });
-});
+test.each([
+  [false, MAX_BACKOFF_MS],
+  [true, CAST_TIMEOUT_MS / 3],
+])(
+  "keeps trying without the election key (online: %s), at intervals of up to %i ms",
+  async (onLine, maxIntervalMs) => {
+    vi.stubGlobal("navigator", { userAgent: navigator.userAgent, onLine });
+    const attemptTimesMs: number[] = [];
+    isReachable = () => attemptTimesMs.push(Date.now()) > 0 && Date.now() > 200_000;
+    vi.stubGlobal("fetch", () =>
+      isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
+    );
+    await loadClient();
+    const result = client.cast([[1]], options);
+    await vi.advanceTimersByTimeAsync(200_000);
+    const intervalsMs = attemptTimesMs
+      .slice(1)
+      .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
+    expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(maxIntervalMs);
+    expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
+    expect(await waitForResult(result, 10)).toMatchObject({ reason: "already_voted" });
+  },
+);
 
 test("an outage does not raise Firefox's delay of WebSockets above 2 s", async () => {
   isReachable = () => false;
@@ -344,15 +353,28 @@ test("an outage does not raise Firefox's delay of WebSockets above 2 s", async (
   expect(failures.size).toBe(manifest.servers.length);
 });
 
-test("another browser returns after an outage although the servers refuse readers", async () => {
-  vi.stubGlobal("navigator", { userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0" });
-  isReachable = () => Date.now() > 70_000;
-  await loadClient();
-  const result = client.cast([[1]], options);
-  await vi.advanceTimersByTimeAsync(70_000 + MAX_BACKOFF_MS);
-  expect(listSentTags().flat()).toContain("open");
-  await waitForResult(result, 10);
-});
+test.each([
+  ["in the grace's last 15 s", 15, MAX_BACKOFF_MS + 2500],
+  ["after the grace by its clock", 0, MAX_BACKOFF_MS],
+  ["long before the close", 3600, CAST_TIMEOUT_MS / 3],
+])(
+  "another browser returns %s although the servers refuse readers",
+  async (_, remainingS, maxDelayMs) => {
+    vi.spyOn(Device.prototype, "getTimeUntilGraceEndMs").mockImplementation(
+      () => 70_000 + 1000 * remainingS - Date.now(),
+    );
+    vi.stubGlobal("navigator", {
+      userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0",
+      onLine: true,
+    });
+    isReachable = () => Date.now() > 70_000;
+    await loadClient();
+    const result = client.cast([[1]], options);
+    await vi.advanceTimersByTimeAsync(70_000 + maxDelayMs);
+    expect(listSentTags().flat()).toContain("open");
+    await waitForResult(result, 10);
+  },
+);
 
 test("waits for the first status through an outage of over 30 minutes", async () => {
   getReply = () => (Date.now() > 1_900_000 ? WELCOME : encode(["retry_after", 60_000, null]));

@@ -1,0 +1,84 @@
+/** When a device starts its next connection. `ruvera.client.retry_policy` explains the policy. */
+
+import { getItem } from "../arrays.ts";
+
+export const HEDGE_DELAY_FACTOR = 2.5;
+export const MAX_HEDGE_DELAY_MS = 5000;
+// With the first attempt, these reach each of four regions.
+const IMMEDIATE_RETRY_COUNT = 3;
+const INITIAL_BACKOFF_MS = 500;
+// `MAX_BACKOFF_S` of `ruvera.protocol.frames`.
+export const MAX_BACKOFF_MS = 5000;
+const RETRY_AFTER_JITTER = 0.2;
+// Each is multiplied by a random factor from 0.5 to 1.5, and the last one repeats.
+const UNANSWERED_DELAYS_MS = [1500, 4000, 12_000, 36_000, 60_000];
+
+/** Returns the delay that follows `failureCount` earlier failures. `jitter` is from 0 to 1. */
+export function computeBackoffMs(failureCount: number, jitter: number): number {
+  const exponent = failureCount - IMMEDIATE_RETRY_COUNT;
+  const limitMs = exponent < 0 ? 0 : Math.min(INITIAL_BACKOFF_MS * 2 ** exponent, MAX_BACKOFF_MS);
+  return (limitMs * (1 + jitter)) / 2;
+}
+
+/** The delays between the connections of one cast. */
+export class RetryPolicy {
+  // Since the last progress, since the last connection, and since the cast's start.
+  #failureCount = 0;
+  #unansweredCount = 0;
+  #delayIndex = 0;
+
+  /** `getRemainingMs` returns how long a connection can still save the ballot. */
+  constructor(
+    private readonly firstHedgeDelayMs: number,
+    private readonly getRemainingMs: () => number,
+  ) {}
+
+  /** Forgets every failure, since a cast has its own budget. */
+  startCast(): void {
+    this.#failureCount = this.#unansweredCount = this.#delayIndex = 0;
+  }
+
+  /** Makes the next failovers immediate. */
+  recordProgress(): void {
+    this.#failureCount = this.#unansweredCount = 0;
+  }
+
+  /** Records that a server has accepted a connection. */
+  recordConnection(): void {
+    this.#unansweredCount = 0;
+  }
+
+  /** Returns the delay after leaving a gateway, or after an attempt that reached no server. */
+  recordFailure(retryAfterMs = 0): number {
+    const jitter = Math.random();
+    const backoffMs = computeBackoffMs(this.#failureCount++, jitter);
+    return Math.max(backoffMs, retryAfterMs * (1 + RETRY_AFTER_JITTER * jitter));
+  }
+
+  /** Returns the delay from the start of an attempt that was reset or has timed out. */
+  recordUnansweredFailure(): number {
+    const delayMs = Math.max(this.recordFailure(), this.#computeBudgetDelayMs());
+    this.recordHedge();
+    return delayMs;
+  }
+
+  /** Returns the delay from the start of an attempt that stays pending. */
+  computeHedgeDelayMs(): number {
+    const delayMs = this.firstHedgeDelayMs * HEDGE_DELAY_FACTOR ** this.#unansweredCount;
+    return Math.max(Math.min(delayMs, MAX_HEDGE_DELAY_MS), this.#computeBudgetDelayMs());
+  }
+
+  /** Counts the latest attempt as unanswered. */
+  recordHedge(): void {
+    if (this.#unansweredCount++ >= IMMEDIATE_RETRY_COUNT) {
+      this.#delayIndex = Math.min(this.#delayIndex + 1, UNANSWERED_DELAYS_MS.length - 1);
+    }
+  }
+
+  /** The limit leaves two thirds of the remaining time to a device that an outage delayed. */
+  #computeBudgetDelayMs(): number {
+    if (this.#unansweredCount < IMMEDIATE_RETRY_COUNT) return 0;
+    const delayMs = getItem(UNANSWERED_DELAYS_MS, this.#delayIndex) * (0.5 + Math.random());
+    return Math.min(delayMs, Math.max(this.getRemainingMs() / 3, MAX_BACKOFF_MS));
+  }
+}
