@@ -60,22 +60,19 @@ def test_deposits_outlast_an_outage(election, monkeypatch, has_attestations):
     assert not finish_election(election)
 
 
-def test_full_gateway_requests_no_deposit_and_records_all_that_it_has(election, monkeypatch):
+def test_gateway_with_a_full_recorder_records_all_deposits_that_it_gets(election, monkeypatch):
     gateway = select_gateway(election)
     node = election.world.hosts[gateway].program
     monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
-    monkeypatch.setattr(recorder, "MAX_BATCH_COUNT", 6)
-    monkeypatch.setattr(deposit_backlog, "MAX_DEPOSIT_COUNT", 4)
     deposits = record_frames(election, frames.Deposit)
     record_messages(election, UploadAttested, should_drop=lambda _: True)
     drop_attestations = election.world.message_filters[-1]
     accepted_devices = add_leaving_devices(election, 20, [gateway])
-    sender_count = len(deposits)
-    assert sender_count >= 10
+    assert len(deposits) >= 10
     with restrict_gateways(election, [gateway]):
         waiting_devices = election.add_devices(5, rtt_ms=70)
         election.world.run_for(12)
-    assert len(deposits) == sender_count
+    assert len(node.deposits.recorder) <= node.deposits.recorder.capacity
     election.world.message_filters.remove(drop_attestations)
     election.world.run_for(30)
     senders = {deposit.public.join.header.voter_index for deposit in deposits}
@@ -99,7 +96,7 @@ def test_recorder_drops_only_the_deposit_of_a_revoked_code(election):
 
 
 def hold_deposits(election, monkeypatch, count, gateways):
-    """Return members whose deposits wait in the memory of congested `gateways`."""
+    """Return members whose deposits wait on congested `gateways`."""
     limit_capacity(election, monkeypatch, voters_per_s=0)
     for node in election.list_honest_nodes():
         node.gateway.load.event_loop_lag_s = 0.1

@@ -86,7 +86,7 @@ class ServerCollector(Collector):
         yield "open_sets", "Sets without a subtotal.", deposits.open_set_count
         yield "set_ballots", "Stored ballots that a set counted.", deposits.counted_count
         yield "late_trustees", "Trustees that leave their work undone.", late_count
-        yield "deferred_deposits", "Fallbacks that wait for spare capacity.", deferred_count
+        yield "deferred_deposits", "Held until there is capacity.", deferred_count
         yield "unrecorded_deposits", "On their way to the ledger.", len(node.deposits.recorder)
 
     def _read_counters(self) -> Iterator[tuple[str, str, float]]:

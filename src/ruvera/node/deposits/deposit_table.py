@@ -10,8 +10,10 @@ from ruvera.serialization import Decoder, encode
 # The other keys of the table begin with a hash, which nobody can give these 17 bytes.
 _PREFIX = b"stored-deposit/1/"
 _DEPOSIT_PREFIX = _PREFIX + b"deposit/"
+# `erase_all` also covers these rows of HeldDepositTable.
+HELD_DEPOSIT_PREFIX = _PREFIX + b"held/"
 
-_decode_deposit = Decoder[Deposit](Deposit, "stored deposit").decode
+decode_stored_deposit = Decoder[Deposit](Deposit, "stored deposit").decode
 
 
 class DepositTable:
@@ -26,7 +28,7 @@ class DepositTable:
 
     def read_batch(self, digests: Iterable[bytes]) -> tuple[Deposit, ...]:
         """Return the stored deposits among `digests`, until they reach DEPOSIT_BATCH_BYTES."""
-        return tuple(map(_decode_deposit, self._iterate_batch(digests)))
+        return tuple(map(decode_stored_deposit, self._iterate_batch(digests)))
 
     def read_public(self, digest: bytes) -> PublicDeposit | None:
         """Return the public part of the deposit with `digest`, if it is stored."""

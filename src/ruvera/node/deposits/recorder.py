@@ -1,7 +1,10 @@
 """Takes a gateway's verified deposits to their holders, and to the ledger, and proves them.
 
-The device may have left, so the recorder is a deposit's only owner. It drops one only because of
-the committed ledger: an entry has recorded or skipped it, or no entry could.
+It ends the work on a deposit only because of the committed ledger: an entry has recorded or skipped
+it, no entry could, or the holders refuse it until the reserve is complete. The gateway's backlog
+keeps the deposit meanwhile.
+
+One refused deposit fails its batch. So exclusive deposits have their own, and wait for no other.
 """
 
 from collections.abc import Callable
@@ -25,7 +28,7 @@ from ruvera.node.deposits.entry_ages import EntryAges
 from ruvera.node.deposits.holder import BATCH_INTERVAL_S, compute_max_batch_size
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.upload import Holders, Upload
-from ruvera.node.deposits.verification import get_election_key
+from ruvera.node.deposits.verification import get_election_key, is_fallback_refused
 from ruvera.node.lobby.placement import Placement
 from ruvera.node.submission import RetryingSubmitter
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
@@ -54,6 +57,7 @@ class _Batch:
     upload: Upload
     submitter: RetryingSubmitter
     started_s: float
+    is_exclusive: bool
     payload: bytes | None = None
 
 
@@ -68,7 +72,9 @@ class DepositRecorder:
         self._listeners: list[Callable[[list[int]], None]] = []
         self._max_batch_size = compute_max_batch_size(context.manifest)
         self._voters: set[int] = set()
-        self._queue: dict[DepositSummary, Deposit] = {}
+        self._exclusive_voters: set[int] = set()
+        # By `is_exclusive`, in the order of their priority.
+        self._queues: dict[bool, dict[DepositSummary, Deposit]] = {True: {}, False: {}}
         self._batches: dict[bytes, _Batch] = {}
         self._last_batch_s = -inf
         self._upload_duration_s = 0.0
@@ -90,9 +96,26 @@ class DepositRecorder:
         return batch is not None and now_s - batch.started_s >= PEER_TIMEOUT_S
 
     @property
+    def exclusive_count(self) -> int:
+        """The number of exclusive deposits in progress."""
+        return len(self._exclusive_voters)
+
+    @property
+    def capacity(self) -> int:
+        """The number of deposits that fill MAX_OPEN_BATCH_COUNT batches, and the next one."""
+        return (MAX_OPEN_BATCH_COUNT + 1) * self._max_batch_size
+
+    @property
     def is_saturated(self) -> bool:
-        """Whether the deposits in progress fill MAX_OPEN_BATCH_COUNT batches, and the next one."""
-        return len(self._voters) >= (MAX_OPEN_BATCH_COUNT + 1) * self._max_batch_size
+        """Whether the deposits in progress have reached `capacity`."""
+        return len(self._voters) >= self.capacity
+
+    @property
+    def is_voting_over(self) -> bool:
+        """Whether the ledger takes no deposit. This server's count of the grace may end sooner."""
+        state = self._context.state
+        has_ended = state.grace_ended_index is not None or state.closed_index is not None
+        return has_ended or state.is_finished
 
     @property
     def is_full(self) -> bool:
@@ -136,9 +159,22 @@ class DepositRecorder:
         """Record `deposit`, unless another deposit of its voter is in progress."""
         if summary.voter_index not in self._voters:
             self._voters.add(summary.voter_index)
-            self._queue[summary] = deposit
+            if summary.is_exclusive:
+                self._exclusive_voters.add(summary.voter_index)
+            self._queues[summary.is_exclusive][summary] = deposit
             self._timer.start()
             self._start_due_batches()
+
+    def withdraw_fallback(self, voter_index: int) -> None:
+        """End the work on the voter's fallback unless it is attested, since an upgrade follows."""
+        if voter_index not in self._voters or voter_index in self._exclusive_voters:
+            return
+        for digest, batch in list(self._batches.items()):
+            if batch.payload is None and any(x.voter_index == voter_index for x in batch.deposits):
+                self._queues[False] = self._batches.pop(digest).deposits | self._queues[False]
+        for summary in [x for x in self._queues[False] if x.voter_index == voter_index]:
+            del self._queues[False][summary]
+            self._voters.remove(voter_index)
 
     def handle_attestation(self, sender: int, message: UploadAttested) -> None:
         """Count `message` if it is for one of the batches."""
@@ -146,26 +182,27 @@ class DepositRecorder:
             batch.upload.handle_attestation(sender, message)
 
     def _start_due_batches(self) -> None:
-        now_s = self._context.runtime.get_monotonic_s()
-        while (
-            self._queue
-            and not self._context.state.is_voting_paused
-            and not self._is_voting_over()
-            and len(self._batches) < MAX_OPEN_BATCH_COUNT
-            and (
-                len(self._batches) < MIN_BATCH_COUNT_TO_WAIT
-                or len(self._queue) >= self._max_batch_size
-                or now_s - self._last_batch_s >= BATCH_INTERVAL_S
-            )
-        ):
-            self._last_batch_s = now_s
-            self._start_batch(tuple(islice(self._queue, self._max_batch_size)))
+        if self._context.state.is_voting_paused or self.is_voting_over:
+            return
+        for is_exclusive, queue in self._queues.items():
+            while queue and self._is_batch_due(is_exclusive):
+                self._last_batch_s = self._context.runtime.get_monotonic_s()
+                self._start_batch(tuple(islice(queue, self._max_batch_size)))
+
+    def _is_batch_due(self, is_exclusive: bool) -> bool:
+        open_count = sum(x.is_exclusive or not is_exclusive for x in self._batches.values())
+        return open_count < MAX_OPEN_BATCH_COUNT and (
+            open_count < MIN_BATCH_COUNT_TO_WAIT
+            or len(self._queues[is_exclusive]) >= self._max_batch_size
+            or self._context.runtime.get_monotonic_s() - self._last_batch_s >= BATCH_INTERVAL_S
+        )
 
     def _start_batch(self, summaries: tuple[DepositSummary, ...]) -> None:
         context = self._context
         election_key = get_election_key(context).encode()
         digest = compute_deposits_digest(context.manifest.digest, election_key, summaries)
-        deposits = {summary: self._queue.pop(summary) for summary in summaries}
+        is_exclusive = summaries[0].is_exclusive
+        deposits = {summary: self._queues[is_exclusive].pop(summary) for summary in summaries}
         upload = Upload(
             context,
             self._placement,
@@ -177,7 +214,9 @@ class DepositRecorder:
             degradation_timeout_s=context.loads.extend_timeout_s(DEGRADATION_TIMEOUT_S),
         )
         now_s = context.runtime.get_monotonic_s()
-        self._batches[digest] = _Batch(deposits, upload, RetryingSubmitter(context), now_s)
+        self._batches[digest] = _Batch(
+            deposits, upload, RetryingSubmitter(context), now_s, is_exclusive
+        )
 
     def _submit_batch(self, digest: bytes, election_key: bytes, holders: Holders) -> None:
         batch = self._batches[digest]
@@ -189,11 +228,12 @@ class DepositRecorder:
 
     def _handle_tick(self) -> None:
         now_s = self._context.runtime.get_monotonic_s()
-        if self._is_voting_over():
-            self._queue, self._batches = {}, {}
+        if self.is_voting_over:
+            self._queues, self._batches = {True: {}, False: {}}, {}
             self._finish_deposits(list(self._voters))
         for digest, batch in list(self._batches.items()):
-            if now_s - batch.started_s >= BATCH_TIMEOUT_S and self._is_batch_obsolete(batch):
+            is_overdue = now_s - batch.started_s >= BATCH_TIMEOUT_S
+            if (is_overdue and self._is_batch_obsolete(batch)) or self._is_batch_refused(batch):
                 self._requeue_batch(digest)
             elif batch.payload is None:
                 batch.upload.retry_if_due()
@@ -214,10 +254,10 @@ class DepositRecorder:
             else:
                 self._requeue_batch(digest)
 
-    def _is_voting_over(self) -> bool:
-        """An attested batch can commit after this server's own count of the grace has ended."""
-        state = self._context.state
-        return state.grace_ended_index is not None or state.closed_index is not None
+    def _is_batch_refused(self, batch: _Batch) -> bool:
+        return batch.payload is None and any(
+            is_fallback_refused(self._context, item.public) for item in batch.deposits.values()
+        )
 
     def _is_batch_obsolete(self, batch: _Batch) -> bool:
         """Return whether `batch` has only obsolete deposits, or one and no attestations yet."""
@@ -235,13 +275,19 @@ class DepositRecorder:
         return not is_listed or self.get_proof_index(summary.voter_index) is not None
 
     def _requeue_batch(self, digest: bytes) -> None:
-        """Have the next batches take the deposits that are not obsolete, before all others."""
-        deposits = self._batches.pop(digest).deposits
-        kept = {key: item for key, item in deposits.items() if not self._is_deposit_obsolete(key)}
-        self._queue = kept | self._queue
-        self._finish_deposits([summary.voter_index for summary in deposits if summary not in kept])
+        """Have the next batches take the deposits that can be recorded, before all others."""
+        batch = self._batches.pop(digest)
+        kept = {
+            summary: deposit
+            for summary, deposit in batch.deposits.items()
+            if not self._is_deposit_obsolete(summary)
+            and not is_fallback_refused(self._context, deposit.public)
+        }
+        self._queues[batch.is_exclusive] = kept | self._queues[batch.is_exclusive]
+        self._finish_deposits([item.voter_index for item in batch.deposits if item not in kept])
 
     def _finish_deposits(self, voters: list[int]) -> None:
         self._voters.difference_update(voters)
+        self._exclusive_voters.difference_update(voters)
         for listener in self._listeners:
             listener(voters)

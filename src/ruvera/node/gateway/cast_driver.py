@@ -4,9 +4,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from ruvera.election.entries import SubtotalCommitted, decode_entry
-from ruvera.errors import VerificationError
 from ruvera.node.coordinator.supervisor import request_adoption
-from ruvera.node.deposits.verification import summarize_deposit
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway import actions
 from ruvera.node.gateway.actions import Action
@@ -53,7 +51,7 @@ class CastDriver:
         self._on_capacity = on_capacity
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
         self.backlog = DepositBacklog(
-            context, environment.clock, self._recorder, is_congested, self._record_deposit
+            context, environment.clock, self._recorder, is_congested, self._handle_deposit_verdict
         )
         self._reserve_batcher = ReserveBatcher(
             context, environment.placement, self._handle_reserve_proof
@@ -111,15 +109,14 @@ class CastDriver:
                 request_adoption(context, action.cluster_id, cast.voter_index)
             case actions.RequestDeposit():
                 self.deposit_request_count += 1
-                cast.session.await_deposit(partial(self.backlog.add_late_deposit, cast))
+                cast.session.await_deposit(partial(self.backlog.add_late_deposit, cast.voter_index))
                 cast.session.send_frame(encode(action.request))
             case actions.ProveReserve():
                 self._reserve_batcher.add_cast(cast)
             case actions.DeferDeposit():
                 self.backlog.add_deposit(cast, action.deposit)
             case actions.RecordDeposit():
-                self.backlog.discard_deposit(cast.voter_index)
-                self._record_deposit(cast.voter_index, action.deposit)
+                self.backlog.add_deposit(cast, action.deposit, is_urgent=True)
             case actions.SendExclusion():
                 self._send_exclusion(cast, action.cluster_id, action.end_index)
             case actions.Redirect():
@@ -137,21 +134,7 @@ class CastDriver:
             now_s = self._context.runtime.get_monotonic_s()
             cast.session.announce_wait(self._table.queue.estimate_drain_s(now_s))
 
-    def _record_deposit(self, voter_index: int, deposit: frames.Deposit) -> None:
-        if self._recorder.get_proof_index(voter_index) is not None:
-            self.advance_voters([voter_index])  # Another gateway has recorded one meanwhile.
-            return
-        is_valid = True
-        try:
-            if deposit.public.join.header.voter_index != voter_index:
-                raise VerificationError(f"the deposit is not of voter {voter_index}")
-            summary = summarize_deposit(self._context, deposit)
-            if summary.granted_key != self._context.state.amendments.get_granted_key(voter_index):
-                raise VerificationError("a withdrawn key signed the deposit's join")
-        except VerificationError:
-            is_valid = False
-        else:
-            self._recorder.add_deposit(deposit, summary)
+    def _handle_deposit_verdict(self, voter_index: int, is_valid: bool) -> None:
         for cast in list(self._table.by_voter.get(voter_index, ())):
             self.perform_actions(cast, cast.handle_deposit_verdict(is_valid))
 
