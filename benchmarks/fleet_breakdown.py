@@ -81,6 +81,14 @@ class Machine:
         return max((event.values.get(name, 0) for event in events), default=0)
 
 
+def read_machines(report_directory: Path) -> list[Machine]:
+    """Return the machine of every host.jsonl below `report_directory`."""
+    return [
+        Machine(msgspec.json.Decoder(Event).decode_lines(path.read_bytes()))
+        for path in report_directory.rglob("host.jsonl")
+    ]
+
+
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print a Markdown table."""
     for row in (header, ["---"] * len(header), *rows):
@@ -199,10 +207,7 @@ def main() -> None:
     parser.add_argument("report_directory", type=Path)
     parser.add_argument("windows", nargs="+")
     arguments = parser.parse_args()
-    machines = [
-        Machine(msgspec.json.Decoder(Event).decode_lines(path.read_bytes()))
-        for path in arguments.report_directory.rglob("host.jsonl")
-    ]
+    machines = read_machines(arguments.report_directory)
     contents = [report.content for report in read_fleet_reports([arguments.report_directory])]
     shards = [content for content in contents if isinstance(content, ShardReport)]
     devices = merge_device_reports([shard.devices for shard in shards])

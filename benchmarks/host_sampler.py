@@ -38,7 +38,24 @@ METRIC_NAMES = (
     "peak_rss_bytes",
     "storage_commits_total",
     "deposit_requests_total",
+    "deferred_deposits",
+    "set_ballots",
+    "connections_refused_total",
+    "sessions_evicted_total",
+    "live_servers",
+    "term",
 )
+# Column titles, and the metrics whose latest values are combined over the servers.
+GAUGES = {
+    "queued": ("queued_devices", sum),
+    "sessions": ("device_sessions", sum),
+    "held": ("deferred_deposits", sum),
+    "pending": ("waiting_deposits", max),
+    "in sets": ("set_ballots", max),
+    "refused": ("connections_refused_total", sum),
+    "live": ("live_servers", max),
+    "term": ("term", max),
+}
 
 
 class Event(msgspec.Struct, array_like=True):
@@ -92,12 +109,17 @@ def read_counters(parent: psutil.Process, interface: str) -> dict[str, float]:
     return {name: round(value, 2) for name, value in counters.items()}
 
 
+async def fetch_metrics(client: ApiClient, timeout_s: float) -> dict[str, float]:
+    """Return the server's metrics without their prefix, or none if it does not answer."""
+    body = await try_request(client.get_bytes("/metrics"), timeout_s) or b""
+    lines = (line.rsplit(" ", 1) for line in body.decode().splitlines() if line[:1] != "#")
+    return {name.removeprefix("ruvera_"): round(float(value), 3) for name, value in lines}
+
+
 async def read_metrics(client: ApiClient) -> dict[str, float]:
     """Return the server's values of METRIC_NAMES, or none if it does not answer."""
-    body = await try_request(client.get_bytes("/metrics"), SAMPLE_INTERVAL_S) or b""
-    metrics = dict(line.split(" ", 1) for line in body.decode().splitlines())
-    values = {name: metrics.get(f"ruvera_{name}") for name in METRIC_NAMES}
-    return {name: round(float(value), 3) for name, value in values.items() if value}
+    metrics = await fetch_metrics(client, SAMPLE_INTERVAL_S)
+    return {name: metrics[name] for name in METRIC_NAMES if name in metrics}
 
 
 class Recorder:
