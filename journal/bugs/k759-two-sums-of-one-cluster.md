@@ -1,25 +1,34 @@
 # K759: four members and a coordinator obtain two sums of one cluster
 
-**Open.** A model tester argued it from the code. `tests/protocol/test_one_sum.py`, a strict expected failure, reproduces it with real devices and the holders' rule, but not on processes.
+**Found by** a model tester, who argued it from the code. It was reproduced with real devices and the holders' rule, but not on processes.
 
-## How it shows
+## How it showed
 
-In a cluster of 12 the threshold is 8. Four accomplices confirm both the full set and the set without the victim, each with four other honest members. The coordinator gets each set's permits from itself and one honest holder.
-Both sums are released, and their difference is the victim's remainder. The ballot stays under its pad, so reading it also takes a majority of the servers' keys, and the trustees' if they hold a part.
-If the smaller set commits, neither the ledger nor the victim's device records an exposure.
+In a cluster of 12 the threshold is 8. Four accomplices confirmed both the full set and the set without the victim, each with four other honest members. The coordinator got each set's permits from itself and one honest holder.
+Both sums were released, and their difference was the victim's remainder. The ballot stays under its pad, so reading it also took a majority of the servers' keys, and the trustees' if they hold a part.
+If the smaller set committed, neither the ledger nor the victim's device recorded an exposure.
+
+The same overlap had a second route, found while fixing the first. The accomplices and four honest members release, and the accomplices and the other four sign a dissolve proof. Every device then dealt again, and the retry could omit the victim.
 
 ## Cause
 
-Two certificates of one cluster share only `2t - n`, four or five, members. A permit shows that the ledger reserves a set, and not that it is the only one.
+Two certificates shared only `2t - n`, four or five, members. So do `t` releases and a dissolve proof.
 
-## Options, none built
+## Fix
 
-| Option | Effect |
-| --- | --- |
-| A holder permits one set for each cluster | No fix: the coordinator asks another holder, as the test does. |
-| The ledger fixes the set before the release | Safe. A third entry for each cluster, and one more commit before each receipt. |
-| The opening reserves only dealers, and only that set is permitted | Safe. The opening's commit no longer overlaps the deals. |
-| Permits come from a committee of `h` servers that the opening names, each signs one set and the committee, and a device needs over `(h + f) / 2` | Safe while no member of it loses its disk meanwhile. With today's holders (3 of 5 servers, or 5 with `f` = 4) it needs all of them, so any slow holder dissolves the cluster. Tolerating two failures with `f` = 4 takes 7 signatures of 9. |
-| A dealer who is left out counts as exposed | Keeps the bound of two sums, but the difference is still released. Every late dealer then needs the trustees. |
+Three rules of the device, in Python and TypeScript. [One sum](../decisions/one-sum.md) compares the options and gives the costs.
 
-Each safe option changes the path of every receipt, so it needs a comparison under load and through a region's loss.
+| Rule | Where | Mutant of `tests/standing_model` |
+| --- | --- | --- |
+| A certificate has all `t + ceil(n/4) - 1` confirmations, for which the coordinator already waited. Two then share `t` members. | `verify_certificate` | `certificate_of_t_members` |
+| A dissolve proof does not clear a device that has released. | `is_exposed_by` | `dissolve_clears_release` |
+| A member confirms only a set that has it, so every honest releaser is in the sum. | `Member.confirm_set` | `confirm_set_of_others` |
+
+Evidence keeps `t` of the confirmations, so no record changes. A successor may reach fewer signers than a certificate needs, so a device stores the signatures on which it released, and returns them in `progress`.
+
+**Tests:** `tests/protocol/test_one_sum.py`, and three shared vectors.
+
+## What remains
+
+Four accomplices can still obtain the sum of a dissolved cluster, and its members who did not release deal again. That sum and the retry's differ by at least `t - a` honest ballots: three in a cluster of 10, eight in one of 20.
+The ledger does not mark those releasers, so this holds only while they keep to their devices.

@@ -294,6 +294,7 @@ def record_complete_round(recorder: Recorder) -> None:
     recorder.add_valid("wrong commitments", replace(proposal, commitments=bytes(len(commitments))))
     recorder.add_invalid("too few commitments", replace(proposal, commitments=commitments[65:]))
     recorder.add_invalid("set of nine", cluster.build_proposal(positions[:9], 1))
+    recorder.add_invalid("set without this device", cluster.build_proposal(positions[1:], 1))
     recorder.add_invalid("unsorted set", replace(proposal, positions=positions[::-1]))
     recorder.add_invalid("set beyond the roster", replace(proposal, positions=(*positions[1:], 12)))
     recorder.add_invalid("truncated shares", replace(proposal, shares=proposal.shares[:-1]))
@@ -312,6 +313,7 @@ def record_complete_round(recorder: Recorder) -> None:
     signers = range(ledger.manifest.fault_limit + 1)
     for name, changes in {
         "too few signatures": {"signatures": signatures[1:]},
+        "only t signatures": {"signatures": cluster.extract_certificate().signatures},
         "a duplicate signature": {"signatures": (*signatures[1:], signatures[1])},
         "signatures on another set": {"positions": positions[:-1]},
         "too few permits": {"permits": attach_permits(ledger, certificate, signers[1:]).permits},
@@ -386,7 +388,7 @@ def record_late_deal(recorder: Recorder) -> None:
     recorder.add_valid("certificate without a proposal", cluster.certificate)
     cluster.collect_releases(others)
     cluster.commit_subtotal()
-    exclusion = cluster.build_exclusion(cluster.certificate)
+    exclusion = cluster.build_exclusion(cluster.extract_certificate())
     recorder.add_valid("exclusion with a certificate", exclusion, choice=2)
     recorder.add_valid("exclusion without a certificate", cluster.build_exclusion(), choice=2)
     recorder.add_valid("exclusion after the choice was erased", exclusion)
@@ -422,6 +424,17 @@ def record_aborts(recorder: Recorder) -> None:
         recorder.add_valid(name, cluster.build_exclusion(), choice=0)
 
 
+def record_dissolved_release(recorder: Recorder) -> None:
+    cluster = recorder.start_cluster()
+    cluster.collect_deals()
+    cluster.certify_set(cluster.members)
+    cluster.broadcast_frame(cluster.certificate, [1])
+    recorder.ledger.open_cluster(range(MEMBER_COUNT), cluster.cluster_id)
+    entry = ClusterAborted(cluster.cluster_id, cluster.collect_dissolves())
+    assert recorder.ledger.append_joint_entry(entry).is_dissolved
+    recorder.add_valid("dissolve proof after the release", cluster.build_exclusion(), choice=0)
+
+
 def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
     recorder = Recorder(create_ledger)
     record_lobby(recorder)
@@ -434,5 +447,6 @@ def generate_device_vectors(create_ledger: Callable[[], LedgerBuilder]) -> dict:
     record_exposed_member(recorder)
     record_late_deal(recorder)
     record_aborts(recorder)
+    record_dissolved_release(recorder)
     code = format_code(recorder.ledger.election.credentials[0])
     return {"code": code, "states": recorder.states, "cases": recorder.cases}

@@ -16,13 +16,13 @@ from tests.support.clusters import ScriptedCluster, attach_permits
 from tests.support.elections import ELECTION_ID
 
 ALL_POSITIONS = tuple(range(1, 13))
-SIGNERS = range(1, 9)
+SIGNERS = range(1, 11)
 RECEIVER = 12
 
 
 @pytest.fixture
 def cluster(connect_voters):
-    """A cluster of 12 that has dealt. Its threshold is 8."""
+    """A cluster of 12 that has dealt. Its threshold is 8, and a certificate has 10 signers."""
     scripted_cluster = ScriptedCluster(connect_voters(range(12)))
     scripted_cluster.collect_deals()
     return scripted_cluster
@@ -66,20 +66,21 @@ def test_reflected_or_redirected_macs_are_refused(cluster):
 
 
 def test_macs_of_another_set_are_refused(cluster):
-    cluster.certify_set(ALL_POSITIONS[1:], receivers=SIGNERS)
+    other_positions = (*SIGNERS, RECEIVER)
+    cluster.certify_set(other_positions, receivers=SIGNERS)
     cluster.certify_set(ALL_POSITIONS, receivers=[RECEIVER])
     macs = [get_sent_mac(cluster, sender, RECEIVER) for sender in SIGNERS]
     assert_refused(cluster, forge_certificate(cluster, macs))
-    other_certificate = forge_certificate(cluster, macs, positions=ALL_POSITIONS[1:])
+    other_certificate = forge_certificate(cluster, macs, positions=other_positions)
     assert_refused(cluster, other_certificate, "second set")
 
 
 @pytest.mark.parametrize(
     ("last_signers", "reason"),
-    [([], "7 signatures"), ([12], "duplicate"), ([0], "not in the roster"), ([13], "not in the")],
+    [([], "9 signatures"), ([12], "duplicate"), ([0], "not in the roster"), ([13], "not in the")],
 )
 def test_valid_macs_of_too_few_members_are_refused(cluster, last_signers, reason):
-    senders = range(6, 13)
+    senders = range(4, 13)
     cluster.certify_set(ALL_POSITIONS, receivers=senders)
     macs = [get_sent_mac(cluster, sender, RECEIVER) for sender in (*senders, 12)]
     assert_refused(cluster, forge_certificate(cluster, macs, [*senders, *last_signers]), reason)
@@ -96,7 +97,7 @@ def test_mac_does_not_count_for_a_member_with_a_copied_exchange_key(connect_vote
     positions = tuple(position for position in ALL_POSITIONS if position != 8)
     cluster.collect_deals(positions)
     cluster.certify_set(positions, receivers=positions)
-    macs = [get_sent_mac(cluster, sender, RECEIVER) for sender in (*range(1, 8), 7)]
+    macs = [get_sent_mac(cluster, sender, RECEIVER) for sender in (*range(1, 8), 7, 9, 10)]
     assert_refused(cluster, forge_certificate(cluster, macs, positions=positions))
 
 
@@ -117,7 +118,7 @@ def test_successor_finishes_after_a_release_on_macs_with_forged_signatures(clust
     assert draft.verify_completion(encode(cluster.completion)) == cluster.subtotal
     with pytest.raises(VerificationError, match="signature is invalid"):
         draft.verify_completion(
-            encode(replace(cluster.completion, confirmations=forged.signatures))
+            encode(replace(cluster.completion, confirmations=forged.signatures[:8]))
         )
 
 
@@ -129,7 +130,8 @@ def test_forged_certificate_for_a_set_without_the_voter_leaves_the_voter_exposed
     macs = [get_sent_mac(cluster, sender, RECEIVER) for sender in SIGNERS]
     forged = forge_certificate(cluster, macs, positions=ALL_POSITIONS[:-1])
     assert_refused(cluster, forged)
-    assert_refused(cluster, cluster.build_exclusion(forged))
+    excerpt = replace(forged, signatures=forged.signatures[:8])
+    assert_refused(cluster, cluster.build_exclusion(excerpt))
     cluster.members[RECEIVER].deliver_frame(cluster.build_exclusion())
     assert cluster.members[RECEIVER].join.header.exposure_count
 

@@ -102,5 +102,5 @@ def test_adversary_reads_a_ballot_if_devices_confirm_two_sets(monkeypatch):
     cluster = ScriptedCluster(voters)
     cluster.assemble_subtotal()
     cluster.certify_set(range(1, 12))
-    cluster.collect_releases()
+    cluster.collect_releases(range(1, 12))
     assert solve_ballots(derive_scripted_sums(voters)) == {11: VALUE_GENERATOR}

@@ -54,15 +54,15 @@ def test_second_set_for_one_cluster_is_refused(cluster):
 
 
 def test_sets_proposed_to_disjoint_groups_yield_one_certificate(cluster, voters):
-    cluster.certify_set(range(1, 13), receivers=range(1, 9))
+    cluster.certify_set(range(1, 13), receivers=range(1, 11))
     first = cluster.certificate
-    cluster.certify_set(range(1, 12), receivers=range(9, 13))
-    second = cluster.certificate
-    assert_refused(voters[8:], second, "4 signatures")
-    assert_refused(voters[8:], replace(second, signatures=second.signatures * 2), "duplicate")
-    mixed_signatures = first.signatures[:4] + second.signatures
-    assert_refused(voters[8:], replace(second, signatures=mixed_signatures), "signature is invalid")
-    assert_refused(voters[8:], first, "second set")
+    cluster.certify_set(range(2, 13), receivers=range(11, 13))
+    second, others = cluster.certificate, voters[10:]
+    assert_refused(others, second, "2 signatures")
+    assert_refused(others, replace(second, signatures=second.signatures * 5), "duplicate")
+    mixed_signatures = first.signatures[:8] + second.signatures
+    assert_refused(others, replace(second, signatures=mixed_signatures), "signature is invalid")
+    assert_refused(others, first, "second set")
 
 
 def test_one_join_in_two_rosters_is_refused(cluster, voters):
@@ -129,10 +129,10 @@ def test_subtotal_that_falsely_omits_a_voter_leaves_the_voter_exposed(cluster, v
     ledger = cluster.ledger
     ledger.open_cluster(range(12), cluster.cluster_id)
     ledger.append_entry(ledger.create_subtotal_entry(cluster.cluster_id, range(10)))
-    forged_certificate = replace(cluster.certificate, positions=tuple(range(1, 11)))
+    forged_certificate = replace(cluster.extract_certificate(), positions=tuple(range(1, 11)))
     assert_refused(voters[10:], cluster.build_exclusion(forged_certificate), "signature")
     voters[10].deliver_frame(cluster.build_exclusion())
-    voters[11].deliver_frame(cluster.build_exclusion(cluster.certificate))
+    voters[11].deliver_frame(cluster.build_exclusion(cluster.extract_certificate()))
     assert all(voter.join.header.exposure_count for voter in voters[10:])
 
 

@@ -56,10 +56,9 @@ def test_count_is_exact_with_dropouts_at_every_step(member_count, option_count, 
     ledger = create_open_ledger(option_count=option_count)
     cluster = ScriptedCluster(start_voters(ledger, range(member_count)))
     threshold = cluster.deals.cluster.threshold
-    dealers = sorted(
-        rng.sample(list(cluster.members), rng.randint(max(10, threshold), member_count))
-    )
-    confirmers = rng.sample(dealers, rng.randint(threshold, len(dealers)))
+    quorum = limits.compute_confirmation_quorum(member_count)
+    dealers = sorted(rng.sample(list(cluster.members), rng.randint(max(10, quorum), member_count)))
+    confirmers = rng.sample(dealers, rng.randint(quorum, len(dealers)))
     cluster.collect_deals(dealers)
     cluster.certify_set(dealers, confirmers)
     cluster.collect_releases(rng.sample(confirmers, threshold))
@@ -146,7 +145,7 @@ def test_late_dealer_rejoins_unexposed(cluster):
     cluster.certify_set(range(1, 12), receivers=range(1, 12))
     cluster.collect_releases(range(1, 12))
     cluster.commit_subtotal()
-    exclusion = cluster.build_exclusion(cluster.certificate)
+    exclusion = cluster.build_exclusion(cluster.extract_certificate())
     hello = cluster.members[12].deliver_frame(exclusion)
     assert (hello.cluster_id, hello.join.header.attempt, hello.join.header.exposure_count) == (
         None,

@@ -239,7 +239,7 @@ class ScriptedCluster:
         """Propose the set `positions`, and build `certificate` from the confirmations."""
         self.draft = self.deals.build_draft(tuple(positions))
         confirmations = ConfirmationCollector(self.deals.cluster, self.draft.positions)
-        for receiver in receivers or self.members:
+        for receiver in receivers or self.draft.positions:
             proposal = self.deals.build_proposal(self.draft, receiver)
             reply = self.members[receiver].deliver_frame(proposal)
             confirmations.add_confirmation(receiver, reply.signature, reply.macs)
@@ -248,6 +248,11 @@ class ScriptedCluster:
 
     def build_certificate(self, receiver: int) -> frames.Certificate:
         return self.confirmations.attach_macs(self.certificate, receiver)
+
+    def extract_certificate(self) -> frames.Certificate:
+        """Return the part of `certificate` that the evidence keeps, as an exclusion has it."""
+        signatures = self.certificate.signatures[: self.deals.cluster.threshold]
+        return frames.Certificate(self.cluster_id, self.certificate.positions, signatures)
 
     def create_release_collector(self) -> ReleaseCollector:
         ledger = self.ledger
@@ -260,7 +265,8 @@ class ScriptedCluster:
         releases = self.create_release_collector()
         for position in self.members if receivers is None else receivers:
             release = self.members[position].deliver_frame(self.build_certificate(position))
-            releases.add_release(position, release)
+            if position in self.draft.positions:
+                releases.add_release(position, release)
         self.subtotal, self.completion = releases.result
         self.evidence = encode_evidence(encode(self.draft), encode(self.completion))
 

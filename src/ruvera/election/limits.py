@@ -14,7 +14,7 @@ RESERVE_SIZE = MIN_SET_SIZE + 2
 MAX_CLUSTER_SIZE = 50
 # The dropouts that a roster or a dissolve should survive.
 SPARE_MEMBER_COUNT = 2
-# Fewer malicious members cannot certify two sets, or both dissolve a cluster and complete it.
+# Fewer malicious members cannot both dissolve a cluster and complete it.
 MIN_ACCOMPLICE_COUNT = 4
 # The bytes by which a subtotal names each ballot, which every server receives. A digest only
 # tells one voter's ballots apart, so it needs no collision resistance.
@@ -32,7 +32,7 @@ _SUBTOTAL_BYTES_PER_VOTER = 5 + COMMITMENT_DIGEST_SIZE
 
 
 def compute_threshold(member_count: int) -> int:
-    """Return t: the signatures in a certificate, and the partial sums that a subtotal needs."""
+    """Return t: the partial sums that a subtotal needs, and the signatures in its evidence."""
     return ceil((member_count + MIN_ACCOMPLICE_COUNT) / 2)
 
 
@@ -42,8 +42,9 @@ def compute_dissolve_quorum(member_count: int) -> int:
 
 
 def compute_confirmation_quorum(member_count: int) -> int:
-    """Return how many confirmations a coordinator needs before it sends a certificate.
+    """Return how many confirmations a device needs before it releases.
 
+    Two such quorums share at least t members, whose shares would reveal every remainder anyway.
     A threshold of these members still releases if fewer than a quarter of the roster do not.
     """
     return compute_threshold(member_count) + ceil(member_count / 4) - 1

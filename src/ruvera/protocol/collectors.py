@@ -20,6 +20,7 @@ from ruvera.crypto.vector_sharing import SumCollector
 from ruvera.election.cluster import MemberSignature
 from ruvera.election.deposit_entries import SetConfirmed
 from ruvera.election.entries import Subtotal
+from ruvera.election.limits import compute_confirmation_quorum
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.confirmation_macs import get_mac
@@ -47,7 +48,7 @@ from ruvera.protocol.reply_checks import (
     verify_deals,
     verify_set_signatures,
 )
-from ruvera.protocol.roster import Cluster, derive_cluster, map_positions
+from ruvera.protocol.roster import Cluster, derive_cluster, map_positions, verify_certificate
 from ruvera.protocol.shares import get_share
 from ruvera.protocol.sizes import compute_share_size
 
@@ -160,9 +161,17 @@ class ConfirmationCollector:
             self.signatures[position] = signature
             self._macs[position] = macs
 
+    def add_certificate(self, signatures: MemberSignatures) -> None:
+        """Check and keep the `signatures` of a predecessor's certificate for this set."""
+        certificate = Certificate(self._cluster.cluster_id, self._positions, signatures)
+        verify_certificate(self._cluster, certificate)
+        for item in signatures:
+            self.add_verified_confirmation(item.position, item.signature, b"")
+
     def build_certificate(self) -> Certificate:
-        """Return the certificate, without MACs. A threshold of members must have confirmed."""
-        selected = sorted(self.signatures.items())[: self._cluster.threshold]
+        """Return the certificate, without MACs. A quorum of members must have confirmed."""
+        quorum = compute_confirmation_quorum(self._cluster.size)
+        selected = sorted(self.signatures.items())[:quorum]
         signatures = tuple(MemberSignature(*item) for item in selected)
         return Certificate(self._cluster.cluster_id, self._positions, signatures)
 
@@ -192,7 +201,7 @@ class ReleaseCollector(_SubtotalCollector):
     """Collects the releases of a peer cluster."""
 
     def __init__(self, draft: VerifiedDraft, certificate: Certificate) -> None:
-        super().__init__(draft, certificate.signatures)
+        super().__init__(draft, certificate.signatures[: draft.cluster.threshold])
 
     def has_release(self, position: int) -> bool:
         """Return whether a release of `position` is kept."""

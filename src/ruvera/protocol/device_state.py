@@ -16,7 +16,7 @@ from ruvera.election.credentials import Credential
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import Receipt
 from ruvera.errors import InputError, VerificationError
-from ruvera.protocol.frames import Deal, Deposit, Join
+from ruvera.protocol.frames import Deal, Deposit, Join, MemberSignatures
 from ruvera.protocol.pair_keys import PairKeys
 from ruvera.protocol.roster import Cluster
 from ruvera.serialization import Decoder
@@ -28,7 +28,8 @@ _SALT_SIZE = 16
 class Seat(Struct, array_like=True):
     """The device's part in the one cluster that it dealt in with its current join.
 
-    `certified_positions` is a set that, as this device has verified, a threshold confirmed.
+    `certified_positions` is a set that, as this device has verified, a quorum confirmed.
+    `certificate_signatures` are those on which it released, and which a successor may need.
     """
 
     cluster: Cluster
@@ -40,6 +41,7 @@ class Seat(Struct, array_like=True):
     certified_positions: tuple[int, ...] | None = None
     has_released: bool = False
     has_dissolved: bool = False
+    certificate_signatures: MemberSignatures = ()
 
 
 class Attempt(Struct, array_like=True):

@@ -6,7 +6,7 @@ from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.device_state import Seat
 from ruvera.protocol.frames import Certificate
-from ruvera.protocol.roster import verify_certificate
+from ruvera.protocol.roster import verify_confirmations
 
 
 def is_exposed_by(
@@ -20,7 +20,9 @@ def is_exposed_by(
     cluster = seat.cluster
     match entry:
         case ClusterAborted() if entry.cluster_id == cluster.cluster_id:
-            if entry.dissolve_proof is None:
+            # Accomplices can sign a dissolve and still complete the sum. Its honest releasers are
+            # then in no later peer sum, so no difference of sums isolates a ballot.
+            if entry.dissolve_proof is None or seat.has_released:
                 return True
             try:
                 verify_dissolve_proof(manifest, entry.cluster_id, entry.dissolve_proof)
@@ -34,7 +36,7 @@ def is_exposed_by(
             subtotal.cluster_id == cluster.cluster_id and voter_index not in subtotal.voter_indexes
         ):
             if certificate is not None:
-                verify_certificate(cluster, certificate)
+                verify_confirmations(cluster, certificate)
             positions = seat.certified_positions or (certificate.positions if certificate else None)
             return positions is None or seat.position in positions
     raise VerificationError("the ledger entry does not exclude this voter")

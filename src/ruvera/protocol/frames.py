@@ -145,7 +145,7 @@ class Proposal(Record, frozen=True, tag="proposal"):
 
 
 class Certificate(Record, frozen=True, tag="certificate"):
-    """A threshold of confirmations of one set, with each signer's MAC for the receiver, if any.
+    """A quorum of confirmations of one set, with each signer's MAC for the receiver, if any.
 
     `permits` are packed signatures of servers whose ledgers allow the release of the set's sum.
     """
@@ -371,12 +371,13 @@ class Complaint(Record, frozen=True, tag="complaint"):
 
 
 class Progress(Record, frozen=True, tag="progress"):
-    """What the device has confirmed and released in this cluster."""
+    """What the device has confirmed and released, and the signatures on which it released."""
 
     cluster_id: Bytes32
     member_count: Position
     confirmation: Signature | None
     has_released: bool
+    certificate_signatures: MemberSignatures = ()
 
 
 class Dissolve(Record, frozen=True, tag="dissolve"):

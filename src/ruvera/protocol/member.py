@@ -49,12 +49,14 @@ class Member(Struct, frozen=True):
                 return self.dissolve_cluster()
 
     def confirm_set(self, proposal: Proposal) -> Confirm | Complaint | Dissolve:
-        """Check `proposal` and sign its set. A member signs one set for a cluster, ever."""
+        """Check `proposal` and sign its set. A member signs one set for a cluster, which has it."""
         seat = self.seat
         if seat.has_dissolved:
             return self._sign_dissolve()
         if seat.confirmed_positions is None:
             verify_set(seat.cluster, proposal.positions)
+            if seat.position not in proposal.positions:
+                raise VerificationError(f"the proposed set omits position {seat.position}")
             try:
                 shares = self.exchange.decrypt_shares(proposal)
             except InvalidShareError:
@@ -82,6 +84,7 @@ class Member(Struct, frozen=True):
             return None
         verify_permits(self.manifest, certificate)
         seat.has_released = True
+        seat.certificate_signatures = seat.certificate_signatures or certificate.signatures
         return Release(certificate.cluster_id, seat.partial_sum)
 
     def describe_progress(self) -> Progress | Dissolve:
@@ -91,7 +94,10 @@ class Member(Struct, frozen=True):
             return self._sign_dissolve()
         positions = seat.confirmed_positions
         confirmation = None if positions is None else self._sign_set(positions)
-        return Progress(seat.cluster.cluster_id, seat.cluster.size, confirmation, seat.has_released)
+        cluster, signatures = seat.cluster, seat.certificate_signatures
+        return Progress(
+            cluster.cluster_id, cluster.size, confirmation, seat.has_released, signatures
+        )
 
     def dissolve_cluster(self) -> Progress | Dissolve:
         """Promise never to release. A member that has released says so instead."""

@@ -7,7 +7,12 @@ from ruvera.crypto.hashing import hash_fields
 from ruvera.election.checkpoint import unpack_signatures, verify_server_signatures
 from ruvera.election.cluster import RosterKeys, compute_cluster_id, verify_member_signatures
 from ruvera.election.electorate import Electorate, verify_member_keys
-from ruvera.election.limits import MAX_CLUSTER_SIZE, MIN_SET_SIZE, compute_threshold
+from ruvera.election.limits import (
+    MAX_CLUSTER_SIZE,
+    MIN_SET_SIZE,
+    compute_confirmation_quorum,
+    compute_threshold,
+)
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol.digests import compute_join_id, compute_permit_digest, compute_set_digest
@@ -22,7 +27,7 @@ _decode_roster = Decoder[Roster](Roster, "roster").decode
 class Cluster(Record, frozen=True):
     """What the steps after the roster need to know about it.
 
-    `threshold` is t, the number of confirmations and of releases that complete the cluster.
+    `threshold` is t, the number of releases that complete the cluster.
     """
 
     cluster_id: bytes
@@ -139,26 +144,34 @@ def verify_set(cluster: Cluster, positions: tuple[int, ...]) -> None:
 def verify_certificate(
     cluster: Cluster, certificate: Certificate, authenticated_positions: Container[int] = ()
 ) -> None:
-    """Verify that exactly a threshold of members confirmed the valid set in `certificate`.
+    """Verify that exactly a confirmation quorum confirmed the valid set in `certificate`.
 
     `authenticated_positions` are the signers whose MAC of that set the caller has verified.
     """
     verify_set(cluster, certificate.positions)
-    verify_confirmations(cluster, certificate, authenticated_positions)
+    quorum = compute_confirmation_quorum(cluster.size)
+    _verify_signers(cluster, certificate, quorum, authenticated_positions)
 
 
-def verify_confirmations(
-    cluster: Cluster, certificate: Certificate, authenticated_positions: Container[int] = ()
+def verify_confirmations(cluster: Cluster, certificate: Certificate) -> None:
+    """Verify the t signers that evidence keeps of `certificate`. They authorize no release."""
+    verify_set(cluster, certificate.positions)
+    _verify_signers(cluster, certificate, cluster.threshold, ())
+
+
+def _verify_signers(
+    cluster: Cluster,
+    certificate: Certificate,
+    signer_count: int,
+    authenticated_positions: Container[int],
 ) -> None:
-    """Verify the signers of `certificate`, whose set the caller has verified."""
-    if len(certificate.signatures) != cluster.threshold:
+    if len(certificate.signatures) != signer_count:
         raise VerificationError(
-            f"certificate has {len(certificate.signatures)} signatures, "
-            f"expected {cluster.threshold}"
+            f"certificate has {len(certificate.signatures)} signatures, expected {signer_count}"
         )
     digest = compute_set_digest(cluster.cluster_id, certificate.positions)
     verify_member_signatures(
-        cluster.keys, digest, certificate.signatures, cluster.threshold, authenticated_positions
+        cluster.keys, digest, certificate.signatures, signer_count, authenticated_positions
     )
 
 

@@ -10,7 +10,7 @@ from ruvera.client.state_store import StateStore
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
 from ruvera.protocol import frames
-from ruvera.protocol.roster import derive_cluster, verify_confirmations
+from ruvera.protocol.roster import derive_cluster, verify_certificate
 from ruvera.runtime import Table
 from ruvera.simulator.checker import PROMISED_MIN_SET_SIZE
 from tests.simulation.harness.device_socket import DeviceSocket, Frame
@@ -83,9 +83,7 @@ class PrivacyMonitor:
                 self.clusters.setdefault(cluster_id, ObservedCluster(cluster_id, frame))
         elif (cluster := self.clusters.get(frame.cluster_id)) and not cluster.certified_voters:
             headers = [member.header for member in cluster.roster.members]
-            verify_confirmations(
-                derive_cluster(self._manifest, cluster.roster.nonce, headers), frame
-            )
+            verify_certificate(derive_cluster(self._manifest, cluster.roster.nonce, headers), frame)
             voters = (headers[position - 1].voter_index for position in frame.positions)
             cluster.certified_voters = frozenset(voters)
 

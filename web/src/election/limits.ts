@@ -11,6 +11,11 @@ export function computeThreshold(memberCount: number): number {
   return Math.ceil((memberCount + MIN_ACCOMPLICE_COUNT) / 2);
 }
 
+/** Returns how many confirmations a release needs. Two such quorums share `threshold` members. */
+export function computeConfirmationQuorum(memberCount: number, threshold: number): number {
+  return threshold + Math.ceil(memberCount / 4) - 1;
+}
+
 /** Returns how many Dissolve signatures prove that a cluster's sum cannot be assembled. */
 export function computeDissolveQuorum(memberCount: number, threshold: number): number {
   return memberCount - threshold + MIN_ACCOMPLICE_COUNT;

@@ -14,7 +14,7 @@ import {
   encodeMessage,
   Index,
 } from "../serialization.ts";
-import { Deal, Deposit, Join, Positions } from "./frames.ts";
+import { Deal, Deposit, Join, MemberSignatures, Positions } from "./frames.ts";
 import { PairKeys } from "./pair-keys.ts";
 import { Cluster } from "./roster.ts";
 
@@ -32,6 +32,8 @@ const Seat = defineRecord({
   certifiedPositions: z.nullable(Positions),
   hasReleased: z.boolean(),
   hasDissolved: z.boolean(),
+  // The states of release 0.6.0 end before this field.
+  certificateSignatures: z._default(MemberSignatures, []),
 });
 export type Seat = z.output<typeof Seat>;
 

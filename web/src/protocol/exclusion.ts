@@ -5,7 +5,7 @@ import type { Entry } from "../election/entries.ts";
 import { VerificationError } from "../errors.ts";
 import type { Seat } from "./device-state.ts";
 import type { Certificate } from "./frames.ts";
-import { isDissolved, verifyCertificate } from "./roster.ts";
+import { isDissolved, verifyConfirmations } from "./roster.ts";
 
 /**
  * Returns false only if clustermates' signatures prove that no sum has the ballot of `seat`.
@@ -19,7 +19,9 @@ export async function isExposedBy(
 ): Promise<boolean> {
   const { cluster } = seat;
   if (entry.tag === "cluster_aborted" && equalBytes(entry.clusterId, cluster.clusterId)) {
-    return !(await isDissolved(cluster, entry.dissolveProof));
+    // Accomplices can sign a dissolve and still complete the sum. Its honest releasers are then in
+    // no later peer sum, so no difference of sums isolates a ballot.
+    return seat.hasReleased || !(await isDissolved(cluster, entry.dissolveProof));
   }
   // It aborts every cluster. An old one only makes the device deposit a fallback.
   if (entry.tag === "recovered") return true;
@@ -28,7 +30,7 @@ export async function isExposedBy(
     equalBytes(entry.subtotal.clusterId, cluster.clusterId) &&
     !entry.subtotal.voterIndexes.includes(voterIndex)
   ) {
-    if (certificate) await verifyCertificate(cluster, certificate);
+    if (certificate) await verifyConfirmations(cluster, certificate);
     return (seat.certifiedPositions ?? certificate?.positions)?.includes(seat.position) ?? true;
   }
   throw new VerificationError("the ledger entry does not exclude this voter");

@@ -69,9 +69,11 @@ const Proposal = defineClusterFrame("proposal", {
 });
 export type Proposal = z.output<typeof Proposal>;
 
+export const MemberSignatures = defineMemberArray(MemberSignature);
+
 const Certificate = defineClusterFrame("certificate", {
   positions: Positions,
-  signatures: defineMemberArray(MemberSignature),
+  signatures: MemberSignatures,
   macs: Bytes,
   permits: Bytes,
 });
@@ -220,6 +222,7 @@ const DeviceFrame = z.union([
     memberCount: Position,
     confirmation: z.nullable(Signature),
     hasReleased: z.boolean(),
+    certificateSignatures: MemberSignatures,
   }),
   defineClusterFrame("dissolve", { keys: RosterKeys, signature: MemberSignature }),
   defineRecord({ tag: z.literal("present") }),

@@ -80,6 +80,7 @@ export async function createSeat(
     certifiedPositions: null,
     hasReleased: false,
     hasDissolved: false,
+    certificateSignatures: [],
   };
 }
 
@@ -111,13 +112,16 @@ export class Member {
     }
   }
 
-  /** Checks `proposal` and signs its set. A member signs one set for a cluster, ever. */
+  /** Checks `proposal` and signs its set. A member signs one set for a cluster, which has it. */
   async confirmSet(proposal: Proposal): Promise<DeviceFrame> {
     const { seat } = this;
     const clusterId = this.#clusterId;
     if (seat.hasDissolved) return this.#signDissolve();
     if (!seat.confirmedPositions) {
       verifySet(seat.cluster, proposal.positions);
+      if (!proposal.positions.includes(seat.position)) {
+        throw new VerificationError(`the proposed set omits position ${seat.position}`);
+      }
       let partialSum;
       try {
         partialSum = this.#exchange.sumShares(await this.#exchange.decryptShares(proposal));
@@ -154,16 +158,25 @@ export class Member {
     const digest = computePermitDigest(this.#clusterId, certificate.positions);
     await verifyServerSignatures(manifest, certificate.permits, digest, manifest.faultLimit + 1);
     seat.hasReleased = true;
+    if (!seat.certificateSignatures.length) seat.certificateSignatures = certificate.signatures;
     return { tag: "release", clusterId: this.#clusterId, partialSum: seat.partialSum };
   }
 
   /** Returns what a successor needs to finish or dissolve the cluster. */
   async describeProgress(): Promise<DeviceFrame> {
-    const { hasDissolved, hasReleased, confirmedPositions, cluster } = this.seat;
+    const { hasDissolved, hasReleased, confirmedPositions, cluster, certificateSignatures } =
+      this.seat;
     if (hasDissolved) return this.#signDissolve();
     const confirmation = confirmedPositions && (await this.#signSet(confirmedPositions));
     const memberCount = getClusterSize(cluster);
-    return { tag: "progress", clusterId: this.#clusterId, memberCount, confirmation, hasReleased };
+    return {
+      tag: "progress",
+      clusterId: this.#clusterId,
+      memberCount,
+      confirmation,
+      hasReleased,
+      certificateSignatures,
+    };
   }
 
   /** Promises never to release. A member that has released says so instead. */

@@ -13,7 +13,12 @@ import {
   RosterKeys,
   verifyMemberSignatures,
 } from "../election/cluster.ts";
-import { computeDissolveQuorum, computeThreshold, MIN_SET_SIZE } from "../election/limits.ts";
+import {
+  computeConfirmationQuorum,
+  computeDissolveQuorum,
+  computeThreshold,
+  MIN_SET_SIZE,
+} from "../election/limits.ts";
 import type { Manifest } from "../election/manifest.ts";
 import { verifyNamed } from "../election/verification.ts";
 import { VerificationError } from "../errors.ts";
@@ -98,23 +103,43 @@ export function verifySet(cluster: Cluster, positions: readonly number[]): void 
 }
 
 /**
- * Verifies that exactly a threshold of members confirmed the valid set in `certificate`.
+ * Verifies that exactly a confirmation quorum confirmed the valid set in `certificate`.
  * `authenticatedPositions` are the signers whose MAC of that set the caller has verified.
  */
-export async function verifyCertificate(
+export function verifyCertificate(
+  cluster: Cluster,
+  certificate: Certificate,
+  authenticatedPositions: readonly number[],
+): Promise<void> {
+  const quorum = computeConfirmationQuorum(getClusterSize(cluster), cluster.threshold);
+  return verifySigners(cluster, certificate, quorum, authenticatedPositions);
+}
+
+/** Verifies the t signers that evidence keeps of `certificate`. They authorize no release. */
+export function verifyConfirmations(cluster: Cluster, certificate: Certificate): Promise<void> {
+  return verifySigners(cluster, certificate, cluster.threshold, []);
+}
+
+async function verifySigners(
   cluster: Cluster,
   { positions, signatures }: Certificate,
-  authenticatedPositions: readonly number[] = [],
+  signerCount: number,
+  authenticatedPositions: readonly number[],
 ): Promise<void> {
   verifySet(cluster, positions);
-  const { threshold } = cluster;
-  if (signatures.length !== threshold) {
+  if (signatures.length !== signerCount) {
     throw new VerificationError(
-      `certificate has ${signatures.length} signatures, expected ${threshold}`,
+      `certificate has ${signatures.length} signatures, expected ${signerCount}`,
     );
   }
   const digest = computeSetDigest(cluster.clusterId, positions);
-  await verifyMemberSignatures(cluster.keys, digest, signatures, threshold, authenticatedPositions);
+  await verifyMemberSignatures(
+    cluster.keys,
+    digest,
+    signatures,
+    signerCount,
+    authenticatedPositions,
+  );
 }
 
 /** Returns whether `proof` shows that nobody can assemble a sum of `cluster`. */

@@ -62,6 +62,7 @@ export async function warmUpCast(manifest: Manifest): Promise<void> {
     certifiedPositions: null,
     hasReleased: false,
     hasDissolved: false,
+    certificateSignatures: [],
   };
   const ballot = { commitment: digest, validityProof: digest, sealedPad: digest, padProof: digest };
   const attempt = { join: { header, ballot }, signingSeed: digest, encryptedSecrets: digest, seat };

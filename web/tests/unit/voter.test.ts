@@ -551,6 +551,14 @@ test("a minimized state keeps an unresolved seat, but no cast and no undealt joi
   expect([client.device.stage, client.device.isCasting]).toEqual(["dealt", false]);
 });
 
+test("a seat of release 0.6.0, which lacks the certificate's signatures, is kept", async () => {
+  const state = decode(getDeviceVector("proposal").state) as { attempt: unknown[][] };
+  expect(state.attempt.at(-1)?.pop()).toEqual([]);
+  await loadClient(encode(state));
+  expect(client.device.stage).toBe("dealt");
+  expect(decodeDeviceState(encode(state)).attempt?.seat?.certificateSignatures).toEqual([]);
+});
+
 test("a damaged state is replaced by an exposed one, but a later version is refused", async () => {
   await loadClient(getDeviceVector("roster").state.slice(0, -1));
   expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 1 });

@@ -43,6 +43,7 @@ class Confirming(RoundStage):
         self._dissolve_quorum = compute_dissolve_quorum(deals.cluster.size)
         self._draft = deals.build_draft(positions)
         self._confirmations = ConfirmationCollector(deals.cluster, positions)
+        self._set_positions = frozenset(positions)
         self._complainers: set[int] = set()
         self._batch: list[tuple[int, Confirm]] = []
         self._job_count = 0
@@ -62,13 +63,13 @@ class Confirming(RoundStage):
 
     def build_request(self, voter: int) -> bytes | None:
         position = self._deals.positions[voter]
-        if position in self._confirmations.signatures or position in self._complainers:
+        if not self._is_reply_expected(position):
             return None
         return encode(self._deals.build_proposal(self._draft, position))
 
     def handle_reply(self, voter: int, reply: ClusterReply, is_first_gateway: bool) -> None:
         position = self._deals.positions[voter]
-        if position in self._confirmations.signatures or position in self._complainers:
+        if not self._is_reply_expected(position):
             return
         if isinstance(reply, Confirm):
             self._batch.append((position, reply))
@@ -88,12 +89,16 @@ class Confirming(RoundStage):
             is_late = self.get_age_s() >= min(self._reply_timeout_s, DEVICE_TIMEOUT_S)
             if is_late or self._complainers or len(confirmed) + len(self._batch) >= self._quorum:
                 self._verify_batch()
-        # A member whose deal came too late for the set can confirm too, but is not waited for.
-        elif len((self._deals.deals.keys() | confirmed) - self._complainers) < self._quorum:
+        elif len(self._set_positions - self._complainers) < self._quorum:
             self.round.enter_stage(Dissolving(self.round))
         elif self._is_overdue():
-            self.round.absent_voters = self._deals.list_voters_except(confirmed | self._complainers)
+            present = [item for item in self._deals.deals if not self._is_reply_expected(item)]
+            self.round.absent_voters = self._deals.list_voters_except(present)
             self.round.enter_stage(Dissolving(self.round))
+
+    def _is_reply_expected(self, position: int) -> bool:
+        has_replied = position in self._confirmations.signatures or position in self._complainers
+        return position in self._set_positions and not has_replied
 
     def _verify_batch(self) -> None:
         batch, self._batch = self._batch, []
@@ -112,13 +117,11 @@ class Confirming(RoundStage):
         if self.round.stage is not self:
             return
         self._job_count -= 1
-        cluster = self.round.context.state.open_clusters.get(self.round.cluster_id)
         for (position, reply), error in zip(batch, errors, strict=True):
             if error is None:
                 self._confirmations.add_verified_confirmation(position, reply.signature, reply.macs)
                 self._complainers.discard(position)  # Its complaint followed its confirmation.
-            # A member that has not yet dealt to a successor may be confirming a predecessor's set.
-            elif position in self._deals.deals or (cluster is not None and cluster.epoch == 0):
+            else:
                 logger.warning("dropped a confirmation: %s", error)
         self.advance()
 

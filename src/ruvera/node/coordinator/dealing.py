@@ -233,4 +233,4 @@ class CollectingDeals(RoundStage):
             and self._has_current_key(voter)
             and not self.round.is_cast_superseded(voter)
         )
-        return positions if len(positions) >= MIN_SET_SIZE else None
+        return positions if len(positions) >= max(MIN_SET_SIZE, self._quorum) else None

@@ -26,7 +26,7 @@ from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.evidence.store import EvidenceStore, verify_cluster_draft
 from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S
 from ruvera.protocol.collectors import ConfirmationCollector
-from ruvera.protocol.frames import ClusterReply, Deal, Poll, Progress
+from ruvera.protocol.frames import ClusterReply, Deal, MemberSignatures, Poll, Progress
 from ruvera.protocol.roster import Cluster, build_roster, map_positions
 from ruvera.serialization import encode
 
@@ -78,6 +78,8 @@ class Polling(RoundStage):
         self._unreleased_voters: set[int] = set()
         # A gateway may forge an answer, so a voter can have several unverified confirmations.
         self._signatures: list[tuple[int, bytes]] = []
+        # The unverified signatures of the certificates on which members have released.
+        self._certificates: list[MemberSignatures] = []
         self._last_answer_age_s = 0.0
         self._recovered: tuple[EvidenceReplication, ConfirmationCollector] | None = None
         self._is_searching = False
@@ -99,6 +101,8 @@ class Polling(RoundStage):
             self._unreleased_voters.add(voter)
         if voter not in self._answers or reply.has_released:
             self._answers[voter] = reply
+        if reply.certificate_signatures and reply.certificate_signatures not in self._certificates:
+            self._certificates.append(reply.certificate_signatures)
         if reply.confirmation is not None:
             self._signatures.append((voter, reply.confirmation))
             if self._recovered is not None:
@@ -170,7 +174,14 @@ class Polling(RoundStage):
         count = len(confirmations.signatures)
         # No holder would sign a permit for any other set.
         is_releasable = is_set_releasable(state, self.round.cluster_id, draft.draft)
-        return is_releasable and self._can_certify(draft.cluster, count, idle_s)
+        if not is_releasable or not self._can_certify(draft.cluster, count, idle_s):
+            return False
+        # The signatures of members who have since vanished are in the predecessor's certificate.
+        quorum = compute_confirmation_quorum(draft.cluster.size)
+        while self._certificates and len(confirmations.signatures) < quorum:
+            with suppress(VerificationError):
+                confirmations.add_certificate(self._certificates.pop())
+        return len(confirmations.signatures) >= quorum
 
     def _count_releases(self) -> int:
         return sum(answer.has_released for answer in self._answers.values())
