@@ -15,16 +15,16 @@ from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
 from tests.simulation.harness.election import RESERVE_SIZE
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
-from tests.simulation.harness.observers import list_entries, record_frames, record_messages
-from tests.simulation.harness.recovery_steps import create_snapshots, recover_from_snapshots
-from tests.simulation.harness.scenarios import add_second_devices, submit_amendment
-from tests.simulation.test_deposit_ownership import (
+from tests.simulation.harness.held_deposits import (
     add_leaving_devices,
     assert_all_counted,
     hold_deposits,
     list_unrecorded_voters,
     select_gateway,
 )
+from tests.simulation.harness.observers import list_entries, record_frames, record_messages
+from tests.simulation.harness.recovery_steps import create_snapshots, recover_from_snapshots
+from tests.simulation.harness.scenarios import add_second_devices, submit_amendment
 from tests.support.deposit_ballots import create_test_deposit
 
 
