@@ -26,9 +26,9 @@ from ruvera.simulator.workload import Fault, TraceRow, read_faults, read_trace
 
 LOAD_START_S = 20
 WINDOW_S = 30
-# The rising load spans 0.6 to 1.8 times this estimate for a whole core, in ballots a second.
-ESTIMATED_CORE_CAPACITY = 60
-RAMP_MULTIPLES = [0.6 * 1.13**index for index in range(10)]
+# The rising load spans 0.6 to 2 times this estimate for a whole core, in ballots a second.
+ESTIMATED_CORE_CAPACITY = 70
+RAMP_MULTIPLES = [0.6 * 1.13**index for index in range(11)]
 RAMP_STEP_S = 12
 RAMP_GRACE_S = 60
 MIN_GOODPUT_SHARE = 0.8
@@ -149,7 +149,8 @@ def measure_capacity(setup: Setup) -> float:
     )
     if not figures.check_count(result):
         raise click.ClickException("the count of the capacity's election is not exact")
-    print(f"capacity: {capacity:.1f} ballots/s")
+    loop_ms = figures.compute_loop_ms(simulation, LOAD_START_S, end_s)
+    print(f"capacity: {capacity:.1f} ballots/s, while a fixed loop took {loop_ms:.0f} ms")
     if capacity > rates[-3]:
         raise click.ClickException("the load did not exceed the capacity; add --busy-loops")
     return capacity

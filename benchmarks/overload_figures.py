@@ -33,6 +33,12 @@ def compute_goodput(simulation: ProbedSimulation, start_s: float, end_s: float) 
     return float(last - first) / (end_s - start_s)
 
 
+def compute_loop_ms(simulation: ProbedSimulation, start_s: float, end_s: float) -> float:
+    """Return the CPU time of a fixed loop on the servers' core, whose speed may vary."""
+    samples = simulation.loop_samples
+    return median([ms for time_s, ms in samples if start_s <= time_s < end_s] or [math.nan])
+
+
 def format_window(
     simulation: ProbedSimulation, rows: Sequence[TraceRow], start_s: float, end_s: float
 ) -> str:
@@ -45,7 +51,8 @@ def format_window(
     )
     return (
         f"{start_s:3.0f} to {end_s:3.0f} s: cast {cast_count / (end_s - start_s):5.1f}/s, "
-        f"stored {compute_goodput(simulation, start_s, end_s):5.1f}/s; {gauges}"
+        f"stored {compute_goodput(simulation, start_s, end_s):5.1f}/s; {gauges}; "
+        f"loop {compute_loop_ms(simulation, start_s, end_s):.0f} ms"
     )
 
 

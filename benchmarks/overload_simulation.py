@@ -21,7 +21,7 @@ from typing import NamedTuple, Self
 
 from msgspec.structs import replace
 
-from benchmarks.host_sampler import fetch_metrics
+from benchmarks.host_sampler import CALIBRATION_ITERATION_COUNT, fetch_metrics
 from ruvera.admin.officer_key import get_default_key_path, load_or_create_officer_key
 from ruvera.cli.status import BLOCKED_EXIT_STATUS
 from ruvera.client.api import ApiClient
@@ -41,7 +41,14 @@ CORES = sorted(os.sched_getaffinity(0))
 SAMPLE_INTERVAL_S = 3
 MONITOR_INTERVAL_S = 10
 PROBE_TIMEOUT_S = 60
-BUSY_LOOP_CODE = f"import os\nwhile os.getppid() == {os.getpid()}: pass"
+# It prints the CPU time of the fixed loop of `measure_loop_ms`.
+BUSY_LOOP_CODE = f"""
+import os, time
+while os.getppid() == {os.getpid()}:
+    start_s = time.process_time()
+    sum(index * index % 7 for index in range({CALIBRATION_ITERATION_COUNT}))
+    print(1000 * (time.process_time() - start_s), flush=True)
+"""
 
 
 class Sample(NamedTuple):
@@ -76,17 +83,21 @@ def pin_process(process: ServerProcess, cores: list[int]) -> None:
 
 
 @asynccontextmanager
-async def run_busy_loops(loop_count: int) -> AsyncIterator[None]:
+async def run_busy_loops(loop_count: int) -> AsyncIterator[list[asyncio.StreamReader]]:
     """Compete with the servers for their core, so that few device cores can overload them."""
     async with AsyncExitStack() as stack:
+        outputs = []
         for _ in range(loop_count):
             # Each has a session like each server, since Linux may divide a core among sessions.
             process = await asyncio.create_subprocess_exec(
-                sys.executable, "-S", "-c", BUSY_LOOP_CODE, start_new_session=True
+                *(sys.executable, "-S", "-c", BUSY_LOOP_CODE),
+                stdout=asyncio.subprocess.PIPE,
+                start_new_session=True,
             )
             os.sched_setaffinity(process.pid, CORES[:1])
             stack.push_async_callback(kill_child, process)
-        yield
+            outputs.append(process.stdout)
+        yield outputs
 
 
 class AmendableCluster(LocalCluster):
@@ -117,6 +128,8 @@ class ProbedSimulation(Simulation):
         self.probes = defaultdict[str, list[tuple[float, float]]](list)
         self.server_samples: list[Sample] = []
         self.trustee_samples: list[Sample] = []
+        # The time of each fixed loop on the servers' core, and its CPU time in milliseconds.
+        self.loop_samples: list[tuple[float, float]] = []
         self._busy_loop_count = busy_loop_count
         self._shortage = shortage
         self._on_sample = on_sample
@@ -130,10 +143,11 @@ class ProbedSimulation(Simulation):
             os.sched_setaffinity(process_id, other_cores)
         for trustee in cluster.trustees:
             pin_process(trustee, other_cores)
-        async with run_busy_loops(self._busy_loop_count):
+        async with run_busy_loops(self._busy_loop_count) as outputs:
             return await run_with_background(
                 super()._run_election(cluster, pool, monitor),
                 *map(self._sample_server, range(len(cluster.servers))),
+                *map(self._sample_busy_loop, outputs),
                 self._sample_trustees(),
                 self._inject_shortage(),
                 self._repeat_probe("welcome", self._fetch_welcome, 5, math.inf),
@@ -159,6 +173,10 @@ class ProbedSimulation(Simulation):
                     pin_process(server, CORES[:1])
                     self.server_samples.append(Sample(self._get_time_s(), index, values))
                 await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    async def _sample_busy_loop(self, output: asyncio.StreamReader) -> None:
+        async for line in output:
+            self.loop_samples.append((self._get_time_s(), float(line)))
 
     async def _sample_trustees(self) -> None:
         while True:
