@@ -52,7 +52,7 @@ mkdir -p "$RUN_DIRECTORY" "$REPORT_DIRECTORY"
 cd "$RUN_DIRECTORY"
 ruvera fleet stamp --prepared "$PREPARED" --opens-at "$OPENS_AT" \
     --close-s "$CLOSE_S" --grace-s "$GRACE_S" --output election
-python -m benchmarks.host_sampler election "$REPORT_DIRECTORY/host.jsonl" "$1" "${2:-}" \
+python -m benchmarks.host_sampler -- election "$REPORT_DIRECTORY/host.jsonl" "$1" "${2:-}" \
     >"$REPORT_DIRECTORY/sampler.log" 2>&1 &
 case $1 in
 server)
