@@ -45,7 +45,6 @@ def test_policy_follows_the_shared_vector(vector):
         return delay_s
 
     handlers = {
-        "cast": policy.start_cast,
         "progress": policy.record_progress,
         "connection": policy.record_connection,
         "failure": policy.record_failure,
@@ -59,8 +58,8 @@ def test_policy_follows_the_shared_vector(vector):
 def test_unanswered_cast_makes_a_bounded_number_of_attempts(network, create_unanswered):
     assert network.cast_ballot(lambda _: create_unanswered()).reason == "no_receipt"
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
-    assert sum(connection.start_s < 180 for connection in network.connections) <= 11
-    assert len(network.connections) <= 20
+    assert sum(connection.start_s < 180 for connection in network.connections) <= 8
+    assert len(network.connections) <= 16
 
 
 @UNANSWERED
@@ -68,7 +67,7 @@ def test_queued_cast_that_no_other_server_accepts_keeps_its_gateway(network, cre
     heartbeats = [frames.Waiting(2000, False, frames.WaitReason.QUEUED)] * 250
     gateway = MockConnection([*heartbeats, network.counted], 1)
     result = network.cast_ballot(lambda _: create_unanswered() if network.connections else gateway)
-    assert result.receipt and len(network.connections) <= 14
+    assert result.receipt and len(network.connections) <= 12
 
 
 @UNANSWERED

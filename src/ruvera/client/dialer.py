@@ -31,7 +31,7 @@ class Dialer:
 
     def start_cast(self) -> None:
         """Give the cast its own budget, and end the delay that earlier failures caused."""
-        self._policy.start_cast()
+        self._policy.record_progress()
         self._cast_started.cancel()
 
     async def connect(self, servers: Iterator[ServerInfo]) -> Gateway:

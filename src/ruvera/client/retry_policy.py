@@ -2,8 +2,8 @@
 
 A gateway that answers sets the load itself, by its queue or a retry-after, so the delay after it
 is at most MAX_BACKOFF_S. An overloaded server cannot afford to answer: it resets the connection,
-or never accepts it. Only the device can bound that load. Once an attempt in each region has gone
-unanswered, each further one therefore triples the delay, and no progress of the cast undoes that.
+or never accepts it. Only the device can bound that load, so after one immediate failover, each
+unanswered attempt triples the delay. That count lasts until a gateway admits the cast.
 See journal/decisions/retry-budget.md.
 """
 
@@ -17,7 +17,7 @@ IMMEDIATE_RETRY_COUNT = 3
 INITIAL_BACKOFF_S = 0.5
 RETRY_AFTER_JITTER = 0.2
 # Each is multiplied by a random factor from 0.5 to 1.5, and the last one repeats.
-UNANSWERED_DELAYS_S = (1.5, 4.0, 12.0, 36.0, 60.0)
+UNANSWERED_DELAYS_S = (0.0, 4.0, 12.0, 36.0, 60.0)
 _MAX_EXPONENT = 16
 
 
@@ -37,20 +37,15 @@ class RetryPolicy:
         self._first_hedge_delay_s = first_hedge_delay_s
         self._get_remaining_s = get_remaining_s
         self._get_jitter = get_jitter
-        # Since the last progress, since the last connection, and since the cast's start.
-        self._failure_count = self._unanswered_count = self._delay_index = 0
-
-    def start_cast(self) -> None:
-        """Forget every failure, since a cast has its own budget."""
-        self._failure_count = self._unanswered_count = self._delay_index = 0
+        self._failure_count = self._unanswered_count = 0
 
     def record_progress(self) -> None:
-        """Make the next failovers immediate."""
+        """Forget every failure, since the cast has started, or a gateway has admitted it."""
         self._failure_count = self._unanswered_count = 0
 
     def record_connection(self) -> None:
-        """Record that a server has accepted a connection."""
-        self._unanswered_count = 0
+        """Refund one attempt for each other region, which may be down instead of overloaded."""
+        self._unanswered_count = max(self._unanswered_count - IMMEDIATE_RETRY_COUNT, 0)
 
     def record_failure(self, retry_after_s: float = 0.0) -> float:
         """Return the delay after leaving a gateway, or after an attempt that reached no server."""
@@ -68,19 +63,16 @@ class RetryPolicy:
 
     def compute_hedge_delay_s(self) -> float:
         """Return the delay from the start of an attempt that stays pending."""
-        exponent = min(self._unanswered_count, _MAX_EXPONENT)
-        delay_s = min(self._first_hedge_delay_s * HEDGE_DELAY_FACTOR**exponent, MAX_HEDGE_DELAY_S)
-        return max(delay_s, self._compute_budget_delay_s())
+        if self._unanswered_count >= IMMEDIATE_RETRY_COUNT:
+            return self._compute_budget_delay_s()
+        delay_s = self._first_hedge_delay_s * HEDGE_DELAY_FACTOR**self._unanswered_count
+        return min(delay_s, MAX_HEDGE_DELAY_S)
 
     def record_hedge(self) -> None:
         """Count the latest attempt as unanswered."""
-        if self._unanswered_count >= IMMEDIATE_RETRY_COUNT:
-            self._delay_index = min(self._delay_index + 1, len(UNANSWERED_DELAYS_S) - 1)
-        self._unanswered_count += 1
+        self._unanswered_count = min(self._unanswered_count + 1, len(UNANSWERED_DELAYS_S) - 1)
 
     def _compute_budget_delay_s(self) -> float:
         """The limit leaves two thirds of the remaining time to a device that an outage delayed."""
-        if self._unanswered_count < IMMEDIATE_RETRY_COUNT:
-            return 0.0
-        delay_s = UNANSWERED_DELAYS_S[self._delay_index] * (0.5 + self._get_jitter())
+        delay_s = UNANSWERED_DELAYS_S[self._unanswered_count] * (0.5 + self._get_jitter())
         return min(delay_s, max(self._get_remaining_s() / 3, MAX_BACKOFF_S))

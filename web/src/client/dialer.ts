@@ -19,7 +19,7 @@ export class Dialer {
 
   /** Gives the cast its own budget, and ends the delay that earlier failures caused. */
   startCast(): void {
-    this.policy.startCast();
+    this.policy.recordProgress();
     this.#shortenDelay?.();
   }
 

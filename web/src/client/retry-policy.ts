@@ -11,7 +11,7 @@ const INITIAL_BACKOFF_MS = 500;
 export const MAX_BACKOFF_MS = 5000;
 const RETRY_AFTER_JITTER = 0.2;
 // Each is multiplied by a random factor from 0.5 to 1.5, and the last one repeats.
-const UNANSWERED_DELAYS_MS = [1500, 4000, 12_000, 36_000, 60_000];
+const UNANSWERED_DELAYS_MS = [0, 4000, 12_000, 36_000, 60_000];
 
 /** Returns the delay that follows `failureCount` earlier failures. `jitter` is from 0 to 1. */
 export function computeBackoffMs(failureCount: number, jitter: number): number {
@@ -22,10 +22,8 @@ export function computeBackoffMs(failureCount: number, jitter: number): number {
 
 /** The delays between the connections of one cast. */
 export class RetryPolicy {
-  // Since the last progress, since the last connection, and since the cast's start.
   #failureCount = 0;
   #unansweredCount = 0;
-  #delayIndex = 0;
 
   /** `getRemainingMs` returns how long a connection can still save the ballot. */
   constructor(
@@ -33,19 +31,14 @@ export class RetryPolicy {
     private readonly getRemainingMs: () => number,
   ) {}
 
-  /** Forgets every failure, since a cast has its own budget. */
-  startCast(): void {
-    this.#failureCount = this.#unansweredCount = this.#delayIndex = 0;
-  }
-
-  /** Makes the next failovers immediate. */
+  /** Forgets every failure, since the cast has started, or a gateway has admitted it. */
   recordProgress(): void {
     this.#failureCount = this.#unansweredCount = 0;
   }
 
-  /** Records that a server has accepted a connection. */
+  /** Refunds one attempt for each other region, which may be down instead of overloaded. */
   recordConnection(): void {
-    this.#unansweredCount = 0;
+    this.#unansweredCount = Math.max(this.#unansweredCount - IMMEDIATE_RETRY_COUNT, 0);
   }
 
   /** Returns the delay after leaving a gateway, or after an attempt that reached no server. */
@@ -64,21 +57,19 @@ export class RetryPolicy {
 
   /** Returns the delay from the start of an attempt that stays pending. */
   computeHedgeDelayMs(): number {
+    if (this.#unansweredCount >= IMMEDIATE_RETRY_COUNT) return this.#computeBudgetDelayMs();
     const delayMs = this.firstHedgeDelayMs * HEDGE_DELAY_FACTOR ** this.#unansweredCount;
-    return Math.max(Math.min(delayMs, MAX_HEDGE_DELAY_MS), this.#computeBudgetDelayMs());
+    return Math.min(delayMs, MAX_HEDGE_DELAY_MS);
   }
 
   /** Counts the latest attempt as unanswered. */
   recordHedge(): void {
-    if (this.#unansweredCount++ >= IMMEDIATE_RETRY_COUNT) {
-      this.#delayIndex = Math.min(this.#delayIndex + 1, UNANSWERED_DELAYS_MS.length - 1);
-    }
+    this.#unansweredCount = Math.min(this.#unansweredCount + 1, UNANSWERED_DELAYS_MS.length - 1);
   }
 
   /** The limit leaves two thirds of the remaining time to a device that an outage delayed. */
   #computeBudgetDelayMs(): number {
-    if (this.#unansweredCount < IMMEDIATE_RETRY_COUNT) return 0;
-    const delayMs = getItem(UNANSWERED_DELAYS_MS, this.#delayIndex) * (0.5 + Math.random());
+    const delayMs = getItem(UNANSWERED_DELAYS_MS, this.#unansweredCount) * (0.5 + Math.random());
     return Math.min(delayMs, Math.max(this.getRemainingMs() / 3, MAX_BACKOFF_MS));
   }
 }

@@ -35,7 +35,6 @@ test.for(vectors)("follows the shared vector: $name", ({ remainingS, jitter, del
     if (event === "unanswered") return [event, policy.recordUnansweredFailure() / 1000];
     const delayS = event === "hedge" ? policy.computeHedgeDelayMs() / 1000 : null;
     if (event === "hedge") policy.recordHedge();
-    if (event === "cast") policy.startCast();
     if (event === "progress") policy.recordProgress();
     if (event === "connection") policy.recordConnection();
     return [event, delayS];
@@ -68,8 +67,8 @@ describe.each([false, true])("unanswered attempts (silent: %s)", (isSilent) => {
   test("are bounded in a cast", async () => {
     startLink(isSilent, () => false);
     await vi.advanceTimersByTimeAsync(CAST_TIMEOUT_MS);
-    expect(startTimesMs.filter((timeMs) => timeMs < 180_000).length).toBeLessThanOrEqual(11);
-    expect(startTimesMs.length).toBeLessThanOrEqual(20);
+    expect(startTimesMs.filter((timeMs) => timeMs < 180_000).length).toBeLessThanOrEqual(8);
+    expect(startTimesMs.length).toBeLessThanOrEqual(16);
   });
 
   test.each([-100, 10, 30, 120])("resume in time for %i s of grace", async (remainingS) => {
@@ -91,13 +90,13 @@ describe.each([false, true])("unanswered attempts (silent: %s)", (isSilent) => {
   });
 
   test("do not delay the failover of an admitted cast", async () => {
-    const link = startLink(isSilent, () => [9, 11].includes(startTimesMs.length));
+    const link = startLink(isSilent, () => [6, 8].includes(startTimesMs.length));
     await vi.advanceTimersByTimeAsync(200_000);
     await link.receive();
     link.retryPolicy.recordProgress();
     link.disconnect();
     await vi.advanceTimersByTimeAsync(1500);
-    expect(startTimesMs.slice(9)).toEqual([200_000, isSilent ? 201_500 : 200_000]);
+    expect(startTimesMs.slice(6)).toEqual([200_000, isSilent ? 201_500 : 200_000]);
   });
 
   test("of an open page do not delay its cast", async () => {
