@@ -4,6 +4,7 @@
 Three places chose a branch silently: by term, by the key directory's opening and by recoveries. `export --data` had a fourth order (K721).
 
 **Rule.** A consenting server votes only if its commits include or have retired each copy that it was shown, or if its consent names a root. No server truncates a commit, and only a recovery's voters sign it.
+A recovery [retires only what it names](what-a-recovery-retires.md).
 So one check before the vote suffices, and `consensus/safety.py` is unchanged. What is fetched first only decides whether an operator must empty a directory again.
 
 | Option | Why not |
@@ -19,7 +20,7 @@ So one check before the vote suffices, and `consensus/safety.py` is unchanged. W
 
 - The first version waited 8 s for unknown mirrors in every recovery, and so delayed the vote of a server whose links healed late. Only the opening now waits for that, and the vote waits for the opening.
 - A stored missing commit of the branch that was given up delayed a named recovery by 60 s, or for ever without the consent to discard. Naming a root now clears it; a running holder offers it again.
-- A consenting server exited once `f + 1` peers proved a later term. That threw out the one newer directory. Only a retiring recovery does so now.
+- A consenting server exited once `f + 1` peers proved a later term. That threw out the one newer directory. Only a running ledger with a further recovery does so now.
 - The root of a common prefix would have let the first upload choose. A server now refuses it while a dropped branch may extend it too.
 
 **Limits.**

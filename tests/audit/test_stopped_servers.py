@@ -5,14 +5,21 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from ruvera.audit.verify import verify_record
 from ruvera.consensus.messages import Lock, LogRecord
 from ruvera.consensus.store import LedgerStore, StoredLock
 from ruvera.crypto.merkle import MerkleTree
 from ruvera.election.checkpoint import hash_ledger_leaf
-from ruvera.election.entries import Recovered, TermStarted, Verdict, encode_entry, encode_verdict
+from ruvera.election.entries import (
+    Recovered,
+    RollbackReported,
+    TermStarted,
+    Verdict,
+    encode_entry,
+    encode_verdict,
+)
 from ruvera.election.files import encode_json_document
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
 from ruvera.protocol.evidence import decode_evidence
@@ -138,16 +145,27 @@ def test_checkpoint_without_a_quorum_confirms_nothing(ledger, write_directory):
     assert not Path("exported/checkpoint.json").exists()
 
 
+def write_recovered_directory(ledger, write_directory, reported_size=None):
+    """Fork `ledger` after 15 entries. A report names its first `reported_size` entries."""
+    entries = [TermStarted(7, 2), Recovered(7, 16, (), bytes(32))]
+    if reported_size is not None:
+        root = MerkleTree(hash_ledger_leaf(*entry) for entry in ledger.log).get_root(reported_size)
+        report = astuple(sign_checkpoint(ledger.election, 1, reported_size, root))
+        entries = [RollbackReported(*report), entries[0], replace(entries[1], index=17)]
+    log = [*ledger.log[:15], *((encode_entry(x), encode_verdict(Verdict())) for x in entries)]
+    write_directory("recovered", log, len(log), term=7)
+
+
 @pytest.mark.parametrize("dropped_term", [1, 7, 9])
 def test_recovery_supersedes_a_longer_commit_whose_entries_are_kept(
     ledger, write_directory, dropped_term
 ):
     """K721."""
-    recovery = (encode_entry(Recovered(7, 16, (), bytes(32))), encode_verdict(Verdict()))
     write_directory("dropped", ledger.log[:19], 19, term=dropped_term)
-    write_directory("recovered", [*ledger.log[:15], OTHER_ENTRY, recovery], 17, term=7)
+    write_recovered_directory(ledger, write_directory, reported_size=19)
     run_command(f"{EXPORT} dropped recovered --without-result")
-    assert list_indexes(".", field="type")[15:] == ["term_started", "recovered"]
+    entry_types = list_indexes(".", field="type")[15:]
+    assert entry_types == ["rollback_reported", "term_started", "recovered"]
     assert list_indexes("unconfirmed/1") == [15, 16, 17, 18]
 
 
@@ -199,27 +217,28 @@ def test_locked_entries_that_the_log_replaced_are_exported(ledger, write_directo
     assert (list_indexes("unconfirmed/1"), list_indexes("unconfirmed/2")) == ([15], [15, 16])
 
 
-def write_recovered_directory(ledger, write_directory):
-    recovery = (encode_entry(Recovered(7, 16, (), bytes(32))), encode_verdict(Verdict()))
-    log = [*ledger.log[:15], OTHER_ENTRY, recovery]
-    write_directory("recovered", log, len(log), term=7)
-
-
-def test_recovery_retires_no_closed_branch(ledger, write_directory):
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_recovery_retires_no_closed_branch(ledger, write_directory, is_reported):
     """K810."""
-    write_recovered_directory(ledger, write_directory)
+    write_recovered_directory(ledger, write_directory, len(ledger.log) if is_reported else None)
     write_directory("closed", ledger.log, len(ledger.log))
     assert "prove a rollback" in run_command(f"{EXPORT} recovered closed", 3).output
     assert len(list_indexes(".")) == len(ledger.log)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K810")
-def test_branch_that_began_after_a_recovery_needs_a_root(ledger, write_directory):
-    """The recovery had no knowledge of `later`, but its entry cannot name what it dropped."""
-    write_recovered_directory(ledger, write_directory)
-    write_directory("later", ledger.log[:19], 19, term=9)
+@pytest.mark.parametrize("reported_size", [None, 17])
+@pytest.mark.parametrize("term", [1, 7, 9])
+def test_branch_that_began_after_a_recovery_needs_a_root(
+    ledger, write_directory, reported_size, term
+):
+    """K810. A report retires neither another commit with its digest, nor an extension."""
+    write_recovered_directory(ledger, write_directory, reported_size)
+    write_directory("later", ledger.log[:19], 19, term=term)
     output = run_command(f"{EXPORT} recovered later --without-result", 1).output
     assert "Pass --keep ROOT" in output
+    root = next(item.root for item in parse_branches(output) if item.holders == ["later"])
+    run_command(f"{EXPORT} recovered later --without-result --keep {root.hex()}", 3)
+    assert len(list_indexes(".")) == 19
 
 
 @pytest.fixture

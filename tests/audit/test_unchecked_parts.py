@@ -68,6 +68,20 @@ def test_cancelled_record_that_lacks_its_saved_checkpoint_has_a_defect(cancelled
     assert "rolled back" in run_command("verify record", 3).output
 
 
+def test_recovery_does_not_account_for_a_checkpoint_that_the_export_added():
+    """K810. Its digest is retired, but its branch may have begun after the recovery."""
+    ledger = open_ledger(election := create_test_election(3, 20))
+    assert ledger.append_recovery(range(3)).is_accepted
+    ledger.append_entry(create_request(ledger.state))
+    for entry in create_approvals(election, ledger.state, range(2)):
+        ledger.append_entry(entry)
+    assert ledger.append_joint_entry(ElectionCancelled(REASON)).is_accepted
+    RecordWriter(ledger, {}).write_directory(Path("record"))
+    run_command("verify record")
+    write_saved_checkpoint(election)
+    assert "rolled back" in run_command("verify record", 3).output
+
+
 def test_saved_checkpoint_is_published_and_needs_a_quorum(record_writer, record_path, tmp_path):
     write_saved_checkpoint(record_writer.ledger.election)
     write_record_link(record_path, None, tmp_path)

@@ -139,7 +139,7 @@ def test_commits_of_one_running_server_survive_any_loss_of_other_disks(seed):
 def test_branch_order_by_terms_alone_loses_commits(monkeypatch):
     monkeypatch.setattr(ProvedCommit, "history", frozenset())
     monkeypatch.setattr(BranchChoice, "is_pending", False)
-    monkeypatch.setattr("ruvera.consensus.forks.is_retired", lambda *_: True)
+    monkeypatch.setattr("ruvera.consensus.forks.lacks_recovery", lambda *_: True)
     with pytest.raises(AssertionError, match="lost a commit"):
         for seed in range(32):
             run_simulation(seed)

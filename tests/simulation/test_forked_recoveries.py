@@ -11,8 +11,10 @@ from msgspec.structs import replace
 
 from ruvera.api.mirror_messages import MirrorUpload
 from ruvera.consensus.messages import CopySummary
+from ruvera.consensus.mirror_slices import get_history
 from ruvera.consensus.startup.branch_choice import BranchChoice
 from ruvera.consensus.startup.recovery import record_recovery_consent
+from ruvera.consensus.startup.shown_copies import ShownCopies
 from ruvera.errors import VerificationError
 from tests.simulation.harness.fork_monitor import Consent
 from tests.simulation.harness.forked_election import BALLOT_COUNT, ForkedElection
@@ -329,24 +331,28 @@ def run_random_fork(election):
             host.wipe_disk()
 
 
+def recover_with_random_choices(election):
+    rng = election.rng
+    is_recovered = election.try_recovery(Consent(None, True, rng.random() < 0.5))
+    for _ in range(MAX_CHOICE_COUNT):
+        if not is_recovered:
+            branches = election.list_branches(rng.randrange(len(election.world.hosts)))
+            branch = rng.choice(branches)
+            if rng.random() < 0.3:  # Neither the waiver, nor empty directories.
+                is_recovered = election.try_recovery(Consent(branch.root, True))
+            is_recovered = is_recovered or election.keep_branch(branch, branches)
+    if not is_recovered:
+        raise ViolationError("fork", f"no recovery: {describe_blocker(election)}")
+
+
 def run_forked_election(seed):
     with ForkedElection(seed, (5, 3)[seed % 2], mirror_count=2) as election:
-        rng = election.rng
         election.wait_until_open()
         election.start_trustees()
         for _ in range(2):
             election.world.run_for(6)
             run_random_fork(election)
-            is_recovered = election.try_recovery(Consent(None, True, rng.random() < 0.5))
-            for _ in range(MAX_CHOICE_COUNT):
-                if not is_recovered:
-                    branches = election.list_branches(rng.randrange(len(election.world.hosts)))
-                    branch = rng.choice(branches)
-                    if rng.random() < 0.3:  # Neither the waiver, nor empty directories.
-                        is_recovered = election.try_recovery(Consent(branch.root, True))
-                    is_recovered = is_recovered or election.keep_branch(branch, branches)
-            if not is_recovered:
-                raise ViolationError("fork", f"no recovery: {describe_blocker(election)}")
+            recover_with_random_choices(election)
             election.resume_voting()
 
 
@@ -479,8 +485,125 @@ def test_recovery_retires_no_closed_branch(election):
     assert election.get_state().counts == counts
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K810")
-def test_recovered_key_directories_retire_no_branch_that_began_later(election):
+@pytest.mark.parametrize("kept_count", [BALLOT_COUNT, 0])
+def test_recovered_key_directories_retire_no_branch_that_began_later(election, kept_count):
+    """K810."""
     restore_both_directories(election, start_branch_after_recovery(election))
-    if election.try_recovery(DISCARD_AND_WAIVER):
-        pytest.fail(f"the recovery dropped {BALLOT_COUNT} ballots without a named root")
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    branches = election.list_branches()
+    assert election.keep_branch(find_branch(branches, kept_count), branches)
+    assert election.get_state().ballot_count == kept_count
+    election.mirrors[0].wait_until_current(requires_evidence=False)
+
+
+def test_only_server_with_a_later_branch_keeps_running_until_the_choice(election):
+    """K810. Its peers prove a recovery that it lacks."""
+    recovered_snapshots = start_branch_after_recovery(election)
+    recovered_snapshots[3] = election.create_snapshots()[3]
+    election.mirrors[0].crash()
+    restore_both_directories(election, recovered_snapshots)
+    assert not election.try_recovery(DISCARD_AND_WAIVER)
+    for server in range(5):
+        branches = election.list_branches(server)
+        branch = find_branch(branches, BALLOT_COUNT)
+        assert branch.holders == [f"server {election.manifest.servers[3].name}"]
+    assert election.keep_branch(branch, branches)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
+@pytest.mark.parametrize("empty_count", [0, 4, 5])
+def test_dropped_branch_that_no_recovery_names_only_asks_for_a_root(election, empty_count):
+    """A mirror that slept through the recovery cannot be told from one on a later branch."""
+    snapshots, (mirror,) = election.create_snapshots(), election.mirrors
+    election.cast_ballots()
+    mirror.crash()
+    restore_both_directories(election, snapshots)
+    assert election.try_recovery(WAIVER)
+    election.start_trustees()
+    election.world.run_for(5)
+    election.empty_directories(range(empty_count))
+    mirror.start()
+    assert not election.try_recovery(DISCARD)
+    assert all(item.context.state.ballot_count == 0 for item in election.list_honest_nodes())
+    branches = election.list_branches()
+    assert election.keep_branch(find_branch(branches, 0), branches)
+    assert len(election.get_state().recoveries) == 2
+
+
+def test_close_of_a_dropped_branch_admits_no_recovery_but_its_own(election):
+    """The open branch would decrypt a second total."""
+    snapshots, (mirror,) = election.create_snapshots(), election.mirrors
+    election.cast_ballots()
+    counts = close_election(election)
+    for holder in (mirror, *election.trustees):
+        holder.crash()
+    restore_both_directories(election, snapshots)
+    assert election.try_recovery(WAIVER)
+    election.stop_servers()
+    mirror.start()
+    assert not election.try_recovery(WAIVER)
+    branches = election.list_branches()
+    assert not election.try_recovery(WAIVER._replace(kept_root=find_branch(branches, 0).root))
+    assert "lacks a signed close" in describe_blocker(election)
+    assert election.keep_branch(next(x for x in branches if "closed" in x.notes), branches)
+    assert election.get_state().counts == counts
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K920")
+def test_cold_start_on_recovered_snapshots_is_reported_by_a_later_branch(election):
+    election.roll_back(start_branch_after_recovery(election))
+    election.world.run_for(30)
+    if not election.get_state().is_awaiting_recovery:
+        pytest.fail(f"the loss of {BALLOT_COUNT} ballots that a mirror holds is not reported")
+
+
+def run_later_branch(seed):
+    """Each server and holder is on the recovered ledger, or on one that began after it."""
+    with ForkedElection(seed, (5, 3)[seed % 2], mirror_count=2) as election:
+        rng, world = election.rng, election.world
+        election.wait_until_open()
+        election.start_trustees()
+        world.run_for(6)
+        holders = [*election.mirrors, *election.trustees]
+        later_holders = rng.sample(holders, rng.randint(1, len(holders)))
+        for holder in later_holders:
+            holder.crash()
+        world.run_for(2)
+        snapshots = election.create_snapshots()
+        if not election.try_recovery(WAIVER):
+            raise ViolationError("fork", f"no first recovery: {describe_blocker(election)}")
+        world.run_for(5)
+        recovered_snapshots = election.create_snapshots()
+        for holder in holders:
+            holder.crash()
+        election.roll_back(snapshots)
+        for holder in later_holders:
+            holder.start()
+        election.cast_ballots()
+        later_snapshots, later_rate = election.create_snapshots(), rng.choice([0, 0, 0.3])
+        pairs = zip(recovered_snapshots, later_snapshots, strict=True)
+        restore_both_directories(election, [pair[rng.random() < later_rate] for pair in pairs])
+        empty_rate = rng.choice([0, 0.5, 1])
+        election.empty_directories([x.index for x in world.hosts if rng.random() < empty_rate])
+        for holder in holders:
+            if holder not in later_holders:
+                holder.start()
+        recover_with_random_choices(election)
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+def test_recovery_drops_a_later_branch_only_if_the_operators_chose(seed):
+    run_later_branch(seed)
+
+
+def test_monitor_detects_that_a_missing_recovery_retires_a_branch(election):
+    def would_drop(copies, copy):
+        own_history = get_history(copies.get_own_commit())
+        return not (copies.is_committed(copy.commit) or copy.commit.history < own_history)
+
+    restore_both_directories(election, start_branch_after_recovery(election))
+    with (
+        patch.object(ShownCopies, "would_drop", would_drop),
+        pytest.raises(ViolationError, match="dropped without a named root"),
+    ):
+        election.try_recovery(DISCARD_AND_WAIVER)

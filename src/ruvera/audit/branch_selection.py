@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from ruvera.audit.election_format import ElectionFormat
 from ruvera.audit.ledger_spool import LedgerSpool
 from ruvera.consensus.branches import describe_branch, is_retired
+from ruvera.consensus.log import CommitSummary
 from ruvera.election.entries import decode_verdict
 from ruvera.errors import InputError
 
@@ -20,26 +21,14 @@ class CertifiedBranch(NamedTuple):
 
 class _Summary(NamedTuple):
     branch: CertifiedBranch
-    history: frozenset[bytes]
-    reported_digests: set[str]  # In hexadecimal.
-    retired_digests: set[str]  # Those that a recovery followed.
-    ballot_count: int
-    is_closed: bool
+    ledger: CommitSummary
+
+    @property
+    def is_closed(self) -> bool:
+        return self.ledger.closed_index is not None
 
     def has_retired(self, other: "_Summary") -> bool:
-        """A branch that reports the loss of this one's recoveries began after them.
-
-        A branch without a close retires none that has one.
-        """
-        if other.is_closed and not self.is_closed:
-            return False
-        is_reported = other is not self and other.get_digest() in self.retired_digests
-        is_later = self.get_digest() in other.reported_digests
-        return is_reported or (is_retired(other.history, self.history) and not is_later)
-
-    def get_digest(self) -> str:
-        digest: bytes = getattr(self.branch.checkpoint, "recovery_digest", b"")
-        return digest.hex()
+        return is_retired(other.branch.checkpoint.root, other.is_closed, self.ledger)
 
 
 def select_branches(
@@ -60,7 +49,7 @@ def select_branches(
     if selected is not None and (selected.is_closed or not closed):
         return [selected.branch, *(item.branch for item in candidates if item is not selected)]
     if kept_root is None:
-        cause = "the directories contradict each other, and no recovery explains that"
+        cause = "the directories contradict each other, and no recovery names the branch to drop"
     elif selected is None:
         cause = "no branch ends with the root that --keep names"
     else:
@@ -69,16 +58,15 @@ def select_branches(
     for item in summaries:
         notes = ["closed or cancelled"] * item.is_closed + ["retired"] * (item not in candidates)
         checkpoint, _, holders = item.branch
-        lines.append(f"  {describe_branch(checkpoint, item.ballot_count, holders, notes)}")
+        lines.append(f"  {describe_branch(checkpoint, item.ledger.ballot_count, holders, notes)}")
     raise InputError("\n".join(lines))
 
 
 def _summarize_branch(election_format: ElectionFormat, branch: CertifiedBranch) -> _Summary:
     """Read the entries as ledger lines, whose types and fields all formats share."""
-    history: set[bytes] = set()
-    reported_digests: set[str] = set()
-    retired_digests: set[str] = set()
-    ballot_count, is_closed = 0, False
+    reported_roots: set[bytes] = set()
+    retired_roots: set[bytes] = set()
+    ballot_count, closed_index = 0, None
     entries = branch.spool.iterate_entries(0, branch.checkpoint.size)
     for index, (payload, verdict) in enumerate(entries):
         if not decode_verdict(verdict).is_accepted:
@@ -86,14 +74,11 @@ def _summarize_branch(election_format: ElectionFormat, branch: CertifiedBranch) 
         line = election_format.build_ledger_line(index, payload, verdict)
         match line.type:
             case "recovered":
-                history.add(payload)
-                retired_digests |= reported_digests
+                retired_roots |= reported_roots
             case "rollback_reported":
-                reported_digests.add(line.entry["recovery_digest"])
+                reported_roots.add(bytes.fromhex(line.entry["root"]))
             case "subtotal_committed":
                 ballot_count += len(line.entry["subtotal"]["voter_indexes"])
             case "election_closed" | "election_cancelled":
-                is_closed = True
-    return _Summary(
-        branch, frozenset(history), reported_digests, retired_digests, ballot_count, is_closed
-    )
+                closed_index = index
+    return _Summary(branch, CommitSummary(ballot_count, closed_index, retired_roots))

@@ -18,7 +18,10 @@ def compare_checkpoint(
 
 
 def find_unmatched_checkpoint(replay: LedgerReplay) -> Checkpoint | None:
-    """Return the record's saved checkpoint, unless the finished `replay` accounts for it."""
+    """Return the record's saved checkpoint, unless the finished `replay` accounts for it.
+
+    A retired digest does not: the exporter may have found a branch that began after the recovery.
+    """
     if (checkpoint := replay.saved_checkpoint) is None:
         return None
     try:
@@ -26,4 +29,5 @@ def find_unmatched_checkpoint(replay: LedgerReplay) -> Checkpoint | None:
     except VerificationError as error:
         raise VerificationError(f"{SAVED_CHECKPOINT_FILE} is invalid: {error}") from error
     status = classify_checkpoint(replay.state, checkpoint, replay.tree.get_root)
-    return checkpoint if status is CheckpointStatus.CONTRADICTING else None
+    is_matched = status in (CheckpointStatus.INCLUDED, CheckpointStatus.REPORTED)
+    return None if is_matched else checkpoint

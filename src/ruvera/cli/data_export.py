@@ -85,7 +85,7 @@ def export_data_directories(
         click.echo(f"Wrote the record. Check it with: ruvera verify {output_directory}")
     if summary.has_rollback:
         click.echo(
-            "Warning: the directories prove a rollback that no recovery followed. The ballots of "
+            "Warning: the directories prove a rollback that no recovery has named. The ballots of "
             f"the other branch, in {output_directory / UNCONFIRMED_DIRECTORY}, may have receipts.",
             err=True,
         )

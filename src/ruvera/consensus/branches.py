@@ -1,14 +1,17 @@
 """Orders commits, also those that contradict each other after a recovery.
 
 Restored key directories can reuse terms, so a dropped branch may have the later term. But it lacks
-the Recovered entry that dropped it, and a quorum has signed that entry. Only that retires a branch,
-in a recovery and in an export. Between any other two that contradict each other, people choose.
+the Recovered entry that dropped it, so recoveries decide what a server fetches first.
+
+They do not decide what it may drop: a branch that began after a rollback to before a recovery
+lacks that entry too. A recovery retires only the commits that its ledger names, in a recovery and
+in an export. Between any other two that contradict each other, people choose.
 """
 
 from collections.abc import Sequence
 from functools import lru_cache, partial
 
-from ruvera.consensus.log import Log
+from ruvera.consensus.log import CommitSummary, Log
 from ruvera.consensus.messages import CopySummary, ProvedCommit, ProvedRecovery
 from ruvera.consensus.payloads import decode_consensus_entry
 from ruvera.consensus.rejoin import is_recorded_recovery
@@ -46,14 +49,23 @@ def is_accepted_close(payload: bytes, verdict: bytes) -> bool:
     return is_close and decode_verdict(verdict).is_accepted
 
 
-def is_retired(history: frozenset[bytes] | None, other: frozenset[bytes] | None) -> bool:
+def is_retired(root: bytes, is_closed: bool, ledger: CommitSummary) -> bool:
+    """Return whether `ledger` may drop the commit with `root` although no operator names a branch.
+
+    Only a report of that very root, before a recovery, proves that the commit preceded it.
+    A ledger without a close retires no commit with one, since it could decrypt a second total.
+    """
+    return root in ledger.retired_roots and (ledger.closed_index is not None or not is_closed)
+
+
+def lacks_recovery(history: frozenset[bytes] | None, other: frozenset[bytes] | None) -> bool:
     """Return whether `other` has all Recovered entries of `history`, and more. None is unknown."""
     return history is not None and other is not None and history < other
 
 
 def is_dropped_by(commit: ProvedCommit, other: ProvedCommit) -> bool:
-    """Return whether `other` has retired `commit`, which is too long to be a prefix of it."""
-    return is_retired(commit.history, other.history) and any(
+    """Return whether `commit` lacks a recovery of `other`, and is too long to be its prefix."""
+    return lacks_recovery(commit.history, other.history) and any(
         item.index <= commit.checkpoint.size and item.payload not in (commit.history or ())
         for item in other.recoveries or ()
     )
@@ -71,10 +83,10 @@ def describe_branch(
 def select_latest_commit(commits: Sequence[ProvedCommit]) -> ProvedCommit:
     """Return the first of `commits` that no other supersedes, which is the one to fetch first.
 
-    A commit is superseded by one that has retired it, and otherwise by a higher rank.
+    A commit is superseded by one that has its recoveries and more, and otherwise by a higher rank.
     """
     histories = {commit.history for commit in commits}
-    dropped = {item for item in histories if any(is_retired(item, other) for other in histories)}
+    dropped = {x for x in histories if any(lacks_recovery(x, other) for other in histories)}
     return max((item for item in commits if item.history not in dropped), key=lambda c: c.rank)
 
 

@@ -3,7 +3,7 @@
 Only `ruvera recover`, or more faults than the ledger tolerates, can cause that.
 """
 
-from ruvera.consensus.branches import CommitVerifier, is_retired, is_superseded, prove_commit
+from ruvera.consensus.branches import CommitVerifier, is_superseded, lacks_recovery, prove_commit
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import CommitProof, CommitProofRequest, ProvedCommit
@@ -16,7 +16,10 @@ def handle_proof_request(context: ReplicaContext, sender: int, request: CommitPr
     if index >= 0 and (commit := prove_commit(log, context.server_index)):
         proof = log.tree.prove_slice(index, index + 1, log.committed_size)
         leaf_hash = log.tree.get_leaf(index)
-        reply = CommitProof(commit.checkpoint, index, leaf_hash, proof, commit.recoveries or ())
+        recoveries = commit.recoveries or ()
+        reply = CommitProof(
+            commit.checkpoint, index, leaf_hash, proof, recoveries, context.is_ready
+        )
         context.runtime.send(sender, reply)
 
 
@@ -26,7 +29,8 @@ class ForkDetector:
     Restored key directories can reuse terms, so a dropped commit may have the later term. Neither
     the servers that still hold it nor the malicious ones may halt the recovered ledger. A server
     that still consents is no part of that ledger, so one honest server's proof suffices for it.
-    That proof must retire its commits, since the operators choose between any other branches.
+    That server must have rejoined a ledger with a further recovery. Until then the operators choose
+    between the branches, and each holder must keep running to show its own.
     """
 
     def __init__(self, context: ReplicaContext) -> None:
@@ -43,7 +47,7 @@ class ForkDetector:
             server
             for server, item in self._proved_commits.items()
             if is_superseded(own, item)
-            and (not has_consent or is_retired(get_history(own), item.history))
+            and (not has_consent or lacks_recovery(get_history(own), item.history))
         ]
 
     def handle_commit_proof(self, sender: int, message: CommitProof) -> None:
@@ -52,6 +56,8 @@ class ForkDetector:
         other, index = message.checkpoint, message.index
         commit = ProvedCommit(sender, other, message.recoveries)
         own_commit = prove_commit(log, context.server_index)
+        if context.mode.has_recovery_consent and not message.has_rejoined:
+            return
         if not is_superseded(own_commit, commit) or index >= log.committed_size:
             return
         leaves = [message.leaf_hash]

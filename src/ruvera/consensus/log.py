@@ -51,7 +51,7 @@ class CommitSummary(NamedTuple):
 
     ballot_count: int
     closed_index: int | None  # Of the close or the cancellation.
-    retired_digests: Collection[bytes]
+    retired_roots: Collection[bytes]  # Of the checkpoints that were reported before a recovery.
 
 
 class StateMachine(Protocol):

@@ -418,3 +418,4 @@ class CommitProof(Record, frozen=True, tag="ledger.commit_proof"):
     leaf_hash: Bytes32
     proof: bytes
     recoveries: tuple[ProvedRecovery, ...] = ()
+    has_rejoined: bool = True

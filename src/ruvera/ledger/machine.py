@@ -140,7 +140,7 @@ class ElectionMachine(EntryPublisher):
     def summarize_commits(self) -> CommitSummary:
         """Return what the choice of a branch needs of `committed`."""
         state = self.committed
-        return CommitSummary(state.ballot_count, state.closed_index, state.retired_digests)
+        return CommitSummary(state.ballot_count, state.closed_index, state.retired_roots)
 
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return the writer of a snapshot of the entries now committed, whose root is `root`.

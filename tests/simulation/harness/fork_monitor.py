@@ -27,7 +27,6 @@ class Consent(NamedTuple):
 class HeldCopy(NamedTuple):
     kind: str
     pairs: list[tuple[bytes, bytes]]
-    recovery_digest: bytes
 
 
 def read_commits(log):
@@ -40,17 +39,19 @@ def list_entries(pairs, *entry_types):
 
 
 def read_copy(kind, log):
-    return HeldCopy(kind, read_commits(log), log.checkpoint and log.checkpoint.recovery_digest)
+    return HeldCopy(kind, read_commits(log))
 
 
 def is_retired(copy, base):
-    """Return whether a recovery in `base` has admitted the loss of `copy`."""
+    """Return whether `base` names the root of `copy` before a recovery.
+
+    That `copy` lacks a recovery proves nothing, since it may have begun after that one.
+    """
     entries = list_entries(base, Recovered, RollbackReported)
     while entries and not isinstance(entries[-1], Recovered):
         entries.pop()
-    reports = [item for item in entries if isinstance(item, RollbackReported)]
-    is_reported = any(item.recovery_digest == copy.recovery_digest for item in reports)
-    return is_reported or set(list_entries(copy.pairs, Recovered)) < set(entries) - set(reports)
+    root = MerkleTree(hash_ledger_leaf(*pair) for pair in copy.pairs).get_root(len(copy.pairs))
+    return any(isinstance(item, RollbackReported) and item.root == root for item in entries)
 
 
 def check_recovery(base, copies, consent):
@@ -59,12 +60,14 @@ def check_recovery(base, copies, consent):
     if consent.kept_root and consent.kept_root not in map(tree.get_root, range(len(base) + 1)):
         raise ViolationError("fork", "the recovered ledger lacks the named root")
     for copy in copies:
-        if base[: len(copy.pairs)] == copy.pairs or is_retired(copy, base):
+        if base[: len(copy.pairs)] == copy.pairs:
+            continue
+        close_types = (ElectionClosed, ElectionCancelled)
+        if list_entries(copy.pairs, *close_types) and not list_entries(base, *close_types):
+            raise ViolationError("fork", "a close is dropped")
+        if is_retired(copy, base):
             continue
         if consent.kept_root is None:
             raise ViolationError("fork", f"a {copy.kind}'s commit is dropped without a named root")
         if copy.kind == "trustee" and not consent.are_trustees_waived:
             raise ViolationError("fork", "a trustee's commit is dropped without the waiver")
-        close_types = (ElectionClosed, ElectionCancelled)
-        if list_entries(copy.pairs, *close_types) and not list_entries(base, *close_types):
-            raise ViolationError("fork", "a close is dropped")

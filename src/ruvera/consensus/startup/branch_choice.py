@@ -12,7 +12,7 @@ Nor does any recovery drop a close that only a running server's key directory pr
 from ruvera.consensus.branches import (
     describe_branch,
     is_dropped_by,
-    is_retired,
+    lacks_recovery,
     summarize_copy,
 )
 from ruvera.consensus.context import ReplicaContext
@@ -86,8 +86,6 @@ class BranchChoice:
     def record_lost_commit(self, server: int, commit: ProvedCommit) -> None:
         """Record the verified `commit` in the key directory of `server`."""
         self._lost_commits[server] = commit
-        if server == self._context.server_index:
-            self.copies.lost_commit = commit
 
     def record_lost_close(self, server: int) -> None:
         """Record that `server` has proved a committed close from its key directory."""
@@ -210,7 +208,7 @@ class BranchChoice:
         return None
 
     def _is_dropped(self, commit: ProvedCommit) -> bool:
-        """Return whether `commit` needs a name, since a key directory's recovery has retired it.
+        """Return whether `commit` needs a name, since it lacks a key directory's recovery.
 
         An operator who restores a backup has chosen that, as far as it may precede the recovery.
         """
@@ -221,4 +219,4 @@ class BranchChoice:
 
     def _lacks_recovery(self, commit: ProvedCommit) -> bool:
         histories = map(get_history, self._lost_commits.values())
-        return any(is_retired(commit.history, history) for history in histories)
+        return any(lacks_recovery(commit.history, history) for history in histories)

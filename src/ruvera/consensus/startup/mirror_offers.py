@@ -6,7 +6,7 @@ all mirrors share one timeout, and only certified entries extend that timeout.
 
 from math import inf
 
-from ruvera.consensus.branches import is_retired
+from ruvera.consensus.branches import lacks_recovery
 from ruvera.consensus.context import ReplicaContext
 from ruvera.consensus.messages import CopySummary, ProvedCommit
 from ruvera.consensus.mirror_slices import get_history
@@ -140,7 +140,7 @@ class MirrorOffers:
         others = filter(copies.may_extend_log, copies.list_mirror_commits())
         return self._choice.kept_root is not None or (
             all(get_history(item) <= history for item in self._peer_offers.list_commits())
-            and not any(is_retired(history, item.history) for item in others)
+            and not any(lacks_recovery(history, item.history) for item in others)
         )
 
     def may_merge_entries(self) -> bool:

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from ruvera.consensus.branches import (
     CommitVerifier,
-    is_retired,
     is_superseded,
+    lacks_recovery,
     prove_commit,
     select_latest_commit,
 )
@@ -287,7 +287,7 @@ class OfferTable:
 def _lacks_recovery(target: Target, lost: Target, context: ReplicaContext) -> bool:
     """Return whether `lost` follows a recovery that may have dropped `target`."""
     commit = target.commit or prove_commit(context.log, context.server_index)
-    return is_retired(commit.history if commit else frozenset(), lost.branch[1])
+    return lacks_recovery(commit.history if commit else frozenset(), lost.branch[1])
 
 
 def _select_best(targets: Iterable[Target]) -> Target | None:

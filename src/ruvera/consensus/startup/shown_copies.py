@@ -35,8 +35,6 @@ class ShownCopies:
     def __init__(self, context: ReplicaContext) -> None:
         # The roots of the commits and locks that a transfer has found to contradict a commit here.
         self.contradicting_roots: set[bytes] = set()
-        # The commit in this server's key directory, if its data directory has lacked that.
-        self.lost_commit: ProvedCommit | None = None
         self._context = context
         self._identified_copies: dict[Holder, ShownCopy] = {}
         self._anonymous_copies: dict[bytes, ShownCopy] = {}
@@ -70,7 +68,6 @@ class ShownCopies:
     def clear_copies(self) -> None:
         """Forget all copies, since this server is a member of a ledger that commits."""
         self.contradicting_roots.clear()
-        self.lost_commit = None
         self._identified_copies.clear()
         self._anonymous_copies.clear()
 
@@ -95,28 +92,10 @@ class ShownCopies:
         return closed_index is not None
 
     def would_drop(self, copy: ShownCopy) -> bool:
-        """Return whether this server's commits neither include nor have retired `copy`.
-
-        A branch that began after a rollback to before a recovery also lacks that recovery. So if
-        this server's own last commit seems retired, its commits retire no possible part of that.
-        A ledger without a close retires no copy with one, since it could decrypt a second total.
-        """
-        commit = copy.commit
-        if self.is_committed(commit):
-            return False
-        if copy.summary.close is not None and not self.has_committed_close():
-            return True
-        lost = self.lost_commit
-        if lost is not None and not self.is_committed(lost) and self._is_retired(lost):
-            return commit.history == lost.history or not self._is_retired(commit)
-        return not self._is_retired(commit)
-
-    def _is_retired(self, commit: ProvedCommit) -> bool:
-        digests = self._context.log.summarize_commits().retired_digests
-        return (
-            is_retired(commit.history, get_history(self.get_own_commit()))
-            or commit.checkpoint.recovery_digest in digests
-        )
+        """Return whether this server's commits neither include nor have retired `copy`."""
+        root, is_closed = copy.commit.checkpoint.root, copy.summary.close is not None
+        ledger = self._context.log.summarize_commits()
+        return not (self.is_committed(copy.commit) or is_retired(root, is_closed, ledger))
 
     def may_extend_log(self, commit: ProvedCommit) -> bool:
         """Return False if `commit` is known to contradict this server's, or to add nothing."""

@@ -32,6 +32,7 @@ def record_recovery(state: ElectionState, entry: Recovered) -> None:
     signers = sorted(item.server_index for item in entry.statements)
     fields = (state.recovery_digest, entry.term, entry.index, entry.nonce)
     state.retired_digests.update([state.recovery_digest, *state.reported_digests])
+    state.retired_roots.update(state.reported_roots)
     # So a replayed entry cannot yield a digest that it retires, nor fit an old VotingResumed.
     state.recovery_digest = hash_fields("recoveries", *fields, *state.reported_digests)
     state.reported_digests = []
