@@ -9,7 +9,6 @@ import sys
 
 import pytest
 
-from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import ProvedCommit
 from ruvera.consensus.startup.branch_choice import BranchChoice
@@ -24,14 +23,12 @@ PROGRESS_TIMEOUT_S = 600
 
 
 def list_other_branches(cluster, holder):
-    """Return the servers whose commits contradict those of `holder`, which has not retired them."""
-    own_log = cluster.get_context(holder).log
-    history, servers = prove_commit(own_log, holder).history, []
+    """Return the servers whose commits contradict those of `holder`."""
+    own_log, servers = cluster.get_context(holder).log, []
     for server in cluster.world.list_programs():
         log = server.replica._context.log
         size = min(log.committed_size, own_log.committed_size)
-        is_contradicting = log.get_root(size) != own_log.get_root(size)
-        if is_contradicting and not prove_commit(log, server.index).history < history:
+        if log.get_root(size) != own_log.get_root(size):
             servers.append(server.index)
     return servers
 
@@ -39,8 +36,8 @@ def list_other_branches(cluster, holder):
 def operate_until_live(cluster, servers, holder=None):
     """Follow the guide: consent if the start is blocked, and replace a dropped branch's disk.
 
-    The operators name the root of `holder` only if a server's status lists the branches, and no
-    recovery has decided between two of them.
+    The operators name the root of `holder` only if a server's status lists the branches, and two
+    of them contradict each other.
     """
     world, may_discard_commits = cluster.world, len(servers) < len(cluster.indexes)
     next_consent_s = world.now_s + CONSENT_INTERVAL_S
