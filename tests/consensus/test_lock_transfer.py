@@ -42,6 +42,7 @@ from tests.consensus.support.lost_disks import (
 )
 from tests.consensus.support.messages import request_vote
 from tests.consensus.support.recoveries import drop_commit, list_recoveries
+from tests.support.branch_choice import CHOICE_PREFIX
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import start_cluster
 
@@ -290,11 +291,23 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(has_l
     cluster.world.run_for(1)
     log = cluster.get_context(attacker).log
     offer = LockOffer(log.lock, prove_commit(log, attacker))
+
+    def repeat_offer():
+        for _ in range(1000):
+            cluster.world.run_for(POLL_INTERVAL_S / 100)
+            for index in survivors:
+                cluster.deliver_message(attacker, index, offer)
+
     cluster.recover_servers(survivors[1:])
-    for _ in range(1000):
-        cluster.world.run_for(POLL_INTERVAL_S / 100)
-        for index in survivors:
-            cluster.deliver_message(attacker, index, offer)
+    repeat_offer()
+    # The first recovery never saw that branch, so it may have begun later (K810).
+    cluster.world.run_for(MAX_TRANSFER_DELAY_S)
+    kept_root = cluster.get_replica(HOLDER).checkpoint.root
+    for index in survivors:
+        assert cluster.get_replica(index).checkpoint.root == kept_root
+        assert cluster.get_replica(index).describe_blocker().startswith(CHOICE_PREFIX)
+    cluster.recover_servers(survivors, kept_root=kept_root)
+    repeat_offer()
     cluster.crash_servers([attacker])
     cluster.wait_until_converged(timeout_s=MAX_TRANSFER_DELAY_S)
     assert list_recoveries(cluster)[-1][0] == size + 1
