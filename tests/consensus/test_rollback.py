@@ -10,6 +10,7 @@ from ruvera.errors import InputError
 from tests.consensus.support.backups import Backup
 from tests.consensus.support.lost_disks import STALL_TIMEOUT_S
 from tests.consensus.support.recoveries import list_recoveries
+from tests.support.branch_choice import CHOICE_PREFIX, parse_branches
 from tests.support.replicas import ReplicaCluster, start_cluster
 
 
@@ -181,6 +182,17 @@ def recover_with_reused_terms():
     return cluster
 
 
+def keep_recovered_log(cluster):
+    """No recovery names the log of server 4, so it may have begun later (K810)."""
+    cluster.world.run_for(30)
+    kept_root = cluster.get_replica(0).checkpoint.root
+    assert cluster.find_leader() is None
+    for index in cluster.indexes:
+        assert cluster.get_replica(index).describe_blocker().startswith(CHOICE_PREFIX)
+        assert (cluster.get_replica(index).checkpoint.root == kept_root) == (index != 4)
+    cluster.recover_servers(cluster.indexes, kept_root=kept_root)
+
+
 @pytest.mark.parametrize("delay_s", [0, 4])
 def test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term(delay_s):
     cluster = recover_with_reused_terms()
@@ -189,6 +201,7 @@ def test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_t
     cluster.recover_servers([0, 1, 2, 3])
     cluster.world.run_for(delay_s)
     cluster.recover_servers([4])
+    keep_recovered_log(cluster)
     cluster.wait_until_converged(timeout_s=30)
     assert len(list_recoveries(cluster)) == 2
     assert [host.index for host in cluster.hosts if host.exit_errors] == [4]
@@ -217,7 +230,10 @@ def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it
     cluster.world.run_for(90)
     assert cluster.find_leader() is None
     for index in cluster.indexes:
-        assert ("contradicts" in cluster.get_replica(index).describe_blocker()) == (index != 0)
+        blocker = cluster.get_replica(index).describe_blocker()
+        assert blocker.startswith(CHOICE_PREFIX) == (index != 0)
+        holders = [item.holders for item in parse_branches(blocker)]
+        assert index == 0 or [f"server {cluster.manifest.servers[0].name}"] in holders
 
 
 def test_recovery_without_a_mirror_drops_commits_that_no_disk_holds():
@@ -415,4 +431,5 @@ def test_empty_servers_with_their_keys_wait_for_the_holder_of_the_recovered_log(
     assert cluster.find_leader() is None
     assert {cluster.get_replica(i).committed_size for i in range(4)} == {len(cluster.committed)}
     cluster.recover_servers([0])
+    keep_recovered_log(cluster)
     cluster.wait_until_converged(timeout_s=30)
