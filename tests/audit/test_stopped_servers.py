@@ -1,6 +1,7 @@
 """`ruvera export --data` on directories whose logs and certificates differ."""
 
 import json
+from base64 import b64encode
 from contextlib import closing
 from pathlib import Path
 
@@ -249,6 +250,7 @@ def outdated_mirror(ledger, write_directory):
     checkpoint = sign_checkpoint(ledger.election, 7, tree.size, tree.get_root(tree.size))
     path = Path(f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json")
     path.write_bytes(encode_json_document(checkpoint))
+    return path
 
 
 @pytest.mark.usefixtures("outdated_mirror")
@@ -259,7 +261,13 @@ def test_remedy_for_a_record_that_ends_before_the_saved_checkpoint_works(ledger,
     run_command("export --election election --output complete --data mirror server")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K812")
-@pytest.mark.usefixtures("outdated_mirror")
-def test_entries_after_the_result_are_no_sign_of_a_rollback():
-    run_command(f"{EXPORT} mirror")
+@pytest.mark.parametrize("has_same_close", [True, False])
+def test_entries_after_the_result_are_no_sign_of_a_rollback(
+    ledger, outdated_mirror, has_same_close
+):
+    """K812. After a rollback, the shorter branch has a result too."""
+    root = ledger.tree.get_root(ledger.state.closed_index + 1) if has_same_close else bytes(32)
+    document = json.loads(outdated_mirror.read_text()) | {"closed_root": b64encode(root).decode()}
+    outdated_mirror.write_text(json.dumps(document))
+    for command in (f"{EXPORT} mirror", "verify exported"):
+        run_command(command, 0 if has_same_close else 3)

@@ -122,3 +122,21 @@ async def test_key_directories_and_a_mirror_yield_the_whole_record(cluster, tmp_
     run_ruvera(tmp_path, "export --election election --data mirror --output mirror-record")
     for name in ("record", "mirror-record"):
         assert f"{ROLL_SIZE} ballots" in run_ruvera(tmp_path, f"verify {name}")
+
+
+async def test_mirror_that_stopped_after_the_result_yields_a_record_without_a_defect(
+    cluster, tmp_path
+):
+    """K812. The restart adds entries, which the saved checkpoint covers."""
+    with start_ruvera(tmp_path, MIRROR_COMMAND):
+        await cast_ballots(cluster)
+        set_clock(time.time() + 3 * VOTING_PERIOD_S)
+        mirror_status = await wait_for_mirror(tmp_path, has_result=True, missing_evidence_count=0)
+    await kill_processes(cluster)
+    await start_processes(cluster.servers)
+    await wait_for_result(cluster)
+    run_ruvera(tmp_path, "result --election election")
+    (path,) = tmp_path.glob("checkpoint-*.json")
+    assert json.loads(path.read_text())["size"] > mirror_status["ledger_size"]
+    run_ruvera(tmp_path, "export --election election --data mirror --output record")
+    run_ruvera(tmp_path, "verify record")

@@ -196,10 +196,11 @@ class ResultResponse(ElectionResult, frozen=True):
     paper: PaperReport | None = None
 
 
-class CheckpointResponse(Struct, frozen=True):
-    """POST /v1/checkpoints."""
+class CheckpointResponse(Struct, frozen=True, omit_defaults=True):
+    """POST /v1/checkpoints. An included checkpoint that has the close gets its `closed_root`."""
 
     status: CheckpointStatus
+    closed_root: bytes = b""
 
 
 class LedgerEntry(Struct, frozen=True):

@@ -4,16 +4,21 @@ from ruvera.audit.ledger_replay import LedgerReplay
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, verify_checkpoint
 from ruvera.election.record import SAVED_CHECKPOINT_FILE
 from ruvera.errors import VerificationError
-from ruvera.ledger.rollbacks import RootSource, classify_checkpoint
+from ruvera.ledger.rollbacks import RootSource, classify_checkpoint, find_closed_root
 from ruvera.ledger.state import ElectionState
 
 
 def compare_checkpoint(
-    state: ElectionState, checkpoint: Checkpoint, get_root: RootSource
+    state: ElectionState, checkpoint: Checkpoint, get_root: RootSource, closed_root: bytes = b""
 ) -> CheckpointStatus | None:
-    """Like `classify_checkpoint`, but return None if the ledger may only be a prefix of it."""
+    """Like `classify_checkpoint`, but return None if the ledger may only be a prefix of it.
+
+    Such a ledger counts as INCLUDED if it has the checkpoint's `closed_root`, and so its ballots.
+    """
     status = classify_checkpoint(state, checkpoint, get_root)
     is_unknown = status is CheckpointStatus.CONTRADICTING and checkpoint.size > state.size
+    if is_unknown and closed_root and closed_root == find_closed_root(state, state.size, get_root):
+        return CheckpointStatus.INCLUDED
     return None if is_unknown else status
 
 

@@ -13,7 +13,9 @@ from ruvera.errors import VerificationError
 from ruvera.ledger.machine import ElectionMachine
 
 
-async def compare_with_servers(manifest: Manifest, saved: Checkpoint) -> CheckpointStatus | None:
+async def compare_with_servers(
+    manifest: Manifest, saved: Checkpoint, closed_root: bytes
+) -> CheckpointStatus | None:
     """Download the servers' ledger, and return `compare_checkpoint` for it."""
     with closing(LedgerSpool(Path(gettempdir()))) as spool:
         async with ApiClient(manifest) as api:
@@ -30,4 +32,4 @@ async def compare_with_servers(manifest: Manifest, saved: Checkpoint) -> Checkpo
         for size, (payload, verdict) in enumerate(spool.iterate_entries(0, latest.size), 1):
             machine.append(payload, verdict)
             machine.commit(size)
-        return compare_checkpoint(machine.committed, saved, spool.tree.get_root)
+        return compare_checkpoint(machine.committed, saved, spool.tree.get_root, closed_root)

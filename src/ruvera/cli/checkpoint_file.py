@@ -7,16 +7,23 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import asdict, astuple
 
 from ruvera.api.responses import ROLLBACK_MESSAGE
 from ruvera.audit.server_ledger import compare_with_servers
 from ruvera.cli.client_support import get_election_directory, print_line
 from ruvera.client.api import DEFAULT_TIMEOUT_S, ApiClient
-from ruvera.client.rollback import commit_report, report_checkpoint
+from ruvera.client.rollback import commit_report, fetch_checkpoint_response
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, is_valid_checkpoint
 from ruvera.election.files import encode_json_document, lock_path, read_bounded_file, replace_file
 from ruvera.election.manifest import Manifest
 from ruvera.errors import InputError, RuveraError
+
+
+class _CheckpointDocument(Checkpoint, frozen=True):
+    """The file's content. f + 1 servers have stated the `closed_root` of the checkpoint, if any."""
+
+    closed_root: bytes = b""
 
 
 class SavedCheckpoint(NamedTuple):
@@ -27,6 +34,7 @@ class SavedCheckpoint(NamedTuple):
     status: CheckpointStatus | None = None
     is_damaged: bool = False
     has_read_error: bool = False
+    closed_root: bytes = b""
 
     @property
     def is_rollback(self) -> bool:
@@ -78,7 +86,9 @@ def check_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
     saved = report_saved_checkpoint(manifest)
     if saved.checkpoint is not None and saved.status is None:
         with suppress(RuveraError, OSError):
-            status = asyncio.run(compare_with_servers(manifest, saved.checkpoint))
+            status = asyncio.run(
+                compare_with_servers(manifest, saved.checkpoint, saved.closed_root)
+            )
             saved = saved._replace(status=status)
     saved.print_warning()
     return saved
@@ -92,9 +102,11 @@ def read_saved_checkpoint(manifest: Manifest) -> SavedCheckpoint:
         if not path.exists():
             return SavedCheckpoint(path)
         with suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            checkpoint = msgspec.json.decode(read_bounded_file(path, "checkpoint"), type=Checkpoint)
+            data = read_bounded_file(path, "checkpoint")
+            *fields, closed_root = astuple(msgspec.json.decode(data, type=_CheckpointDocument))
+            checkpoint = Checkpoint(*fields)
             if is_valid_checkpoint(manifest, checkpoint):
-                return SavedCheckpoint(path, checkpoint)
+                return SavedCheckpoint(path, checkpoint, closed_root=closed_root)
         print_line(f"Warning: {path} is damaged, and the latest checkpoint replaces it.", err=True)
         return SavedCheckpoint(path, is_damaged=True)
     except (InputError, OSError) as error:
@@ -134,7 +146,11 @@ async def _update_file(manifest: Manifest, saved: SavedCheckpoint) -> None:
         is_later = status is not CheckpointStatus.INCLUDED or (
             stored is not None and latest.size > stored.size
         )
-        if is_later and await report_checkpoint(api, latest) is CheckpointStatus.INCLUDED:
+        if not is_later:
+            return
+        response = await fetch_checkpoint_response(api, latest)
+        if response.status is CheckpointStatus.INCLUDED:
+            document = _CheckpointDocument(**asdict(latest), closed_root=response.closed_root)
             # `ruvera amend` locks the file's own directory for as long as it runs.
             with lock_path(get_election_directory()):
-                replace_file(path, encode_json_document(latest))
+                replace_file(path, encode_json_document(document))

@@ -128,7 +128,9 @@ def _check_record(saved: SavedCheckpoint, directory: Path) -> None:
         # `ruvera verify` names any fault of the record.
         with suppress(VerificationError), open_record(directory) as reader:
             replay = replay_ledger(reader, None)
-            status = compare_checkpoint(replay.state, saved.checkpoint, replay.tree.get_root)
+            status = compare_checkpoint(
+                replay.state, saved.checkpoint, replay.tree.get_root, saved.closed_root
+            )
         if status in (None, CheckpointStatus.CONTRADICTING):
             write_new_file(
                 directory / SAVED_CHECKPOINT_FILE, encode_json_document(saved.checkpoint)

@@ -12,14 +12,19 @@ RETRY_DELAY_S = 0.5
 
 
 async def report_checkpoint(api: ApiClient, checkpoint: Checkpoint) -> CheckpointStatus:
-    """Return the status on which f + 1 servers agree, so that an honest one has the report.
+    """Return the status of `fetch_checkpoint_response`."""
+    return (await fetch_checkpoint_response(api, checkpoint)).status
+
+
+async def fetch_checkpoint_response(api: ApiClient, checkpoint: Checkpoint) -> CheckpointResponse:
+    """Return the response on which f + 1 servers agree, so that an honest one has the report.
 
     After CONTRADICTING, that server submits the report until it commits.
     """
 
-    def find_agreed_status(bodies: list[CheckpointResponse]) -> CheckpointStatus | None:
+    def find_agreed_status(bodies: list[CheckpointResponse]) -> CheckpointResponse | None:
         is_agreed = bodies.count(bodies[-1]) >= api.required_agreement_count
-        return bodies[-1].status if is_agreed else None
+        return bodies[-1] if is_agreed else None
 
     return await api.fetch_agreed_value(
         CHECKPOINT_REPORT_PATH, CheckpointResponse, lambda _: None, find_agreed_status, checkpoint

@@ -14,6 +14,15 @@ from ruvera.ledger.state import ElectionState
 RootSource = Callable[[int], bytes]
 
 
+def find_closed_root(state: ElectionState, size: int, get_root: RootSource) -> bytes:
+    """Return the root up to the close or the cancellation, if the first `size` entries have one.
+
+    No later entry holds a ballot, so two ledgers with this root have the same receipts.
+    """
+    index = state.closed_index
+    return get_root(index + 1) if index is not None and index < size else b""
+
+
 def classify_checkpoint(
     state: ElectionState, checkpoint: Checkpoint, get_root: RootSource
 ) -> CheckpointStatus:

@@ -31,7 +31,9 @@ class CheckpointHandlers:
         status = self._reporter.classify_checkpoint(checkpoint)
         if status is CheckpointStatus.CONTRADICTING:
             status = await self._submit_report(checkpoint)
-        return build_json_response(CheckpointResponse(status))
+        is_included = status is CheckpointStatus.INCLUDED
+        closed_root = self._reporter.find_closed_root(checkpoint.size) if is_included else b""
+        return build_json_response(CheckpointResponse(status, closed_root))
 
     async def _submit_report(self, checkpoint: Checkpoint) -> CheckpointStatus:
         results: asyncio.Queue[CheckpointStatus | None] = asyncio.Queue(1)

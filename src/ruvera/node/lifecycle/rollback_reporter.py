@@ -7,7 +7,7 @@ from msgspec.structs import astuple
 
 from ruvera.election.checkpoint import Checkpoint, CheckpointStatus, verify_checkpoint
 from ruvera.election.entries import RollbackReported, encode_entry
-from ruvera.ledger.rollbacks import classify_checkpoint
+from ruvera.ledger.rollbacks import classify_checkpoint, find_closed_root
 from ruvera.node.context import NodeContext
 from ruvera.node.lifecycle.statements import TICK_INTERVAL_S
 from ruvera.node.submission import RetryingSubmitter
@@ -31,6 +31,10 @@ class RollbackReporter:
     def classify_checkpoint(self, checkpoint: Checkpoint) -> CheckpointStatus:
         """Compare the unverified `checkpoint` with this server's committed entries."""
         return classify_checkpoint(self._context.state, checkpoint, self._context.replica.get_root)
+
+    def find_closed_root(self, size: int) -> bytes:
+        """Return `find_closed_root` for the first `size` of this server's committed entries."""
+        return find_closed_root(self._context.state, size, self._context.replica.get_root)
 
     def report_checkpoint(
         self, checkpoint: Checkpoint, on_done: Callable[[CheckpointStatus | None], None]
