@@ -2,9 +2,8 @@
 
 - **Found by** a model tester of [K732](k732-repeated-mark.md)'s fix. `postal mark` said that the code came after the mark, and advised against counting the paper ballot.
 - **Cause.** Any reissue of a member of a lost batch counted as later than the mark.
-- **Fix.** An amendment that no recovery dropped, with a lower sequence number than the lost mark, precedes it and is ignored.
+- **Fix.** Before it restores anything, the history file stores the order in which this computer first saw the amendments (`seen_nonces`). One that precedes the lost mark there is ignored.
 - **Rejected.** Comparing sequence numbers alone would disable a valid code: a reissue after a recovery can have a lower number than the lost mark.
-- **Open.** If a recovery dropped the earlier reissue too, or an older recovery precedes that reissue, its order is unknown. An exact answer needs that order in the history file, which is a new format.
-  The command then keeps the code, says that it came "before or after" the mark, and offers `--mark-again`.
-- **Test.** `test_repeating_a_lost_batch_marks_a_member_whose_reissue_preceded_it`, whose open case is a strict expected failure, and the next in `tests/admin/test_postal_commands.py`.
-- **Cost.** None.
+  The first fix compared those that no recovery had dropped. It failed if the reissue was dropped too, or followed an older recovery, and is deleted.
+- **Tests.** `test_repeating_a_lost_batch_marks_a_member_whose_reissue_preceded_it`, and the next two in `tests/admin/test_postal_commands.py`.
+- **Cost.** An optional field in the history, with about 30 bytes for each amendment once a recovery has dropped one. For a mark that an earlier release found lost, the command keeps the code, and offers `--mark-again`.

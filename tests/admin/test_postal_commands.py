@@ -243,18 +243,7 @@ def test_repeating_a_lost_batch_keeps_a_restored_reissue(election):
     assert election.is_working(code)
 
 
-@pytest.mark.parametrize(
-    "retained_count",
-    [
-        1,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, reason="K832: the history has no order of a restored and a lost entry"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("retained_count", [1, 0])
 def test_repeating_a_lost_batch_marks_a_member_whose_reissue_preceded_it(election, retained_count):
     election.run_command("amend reissue A1")
     mark_members(election, ["A1", "A2", "A3"])
@@ -262,6 +251,21 @@ def test_repeating_a_lost_batch_marks_a_member_whose_reissue_preceded_it(electio
     election.run_command("amend remove A2", computer=SECOND)
     assert "Lost in a recovery" in election.restore_history(FIRST).stderr
     assert "Marked: 2 of 2" in mark_members(election, ["A1", "A3"]).stdout
+
+
+def test_reissue_between_two_recoveries_precedes_a_mark_that_the_second_lost(election):
+    """K832. The reissue of A3 follows the mark."""
+    election.recover_ledger(0)
+    election.restore_history(FIRST)
+    election.run_command("amend reissue A1")
+    mark_members(election, ["A1", "A2", "A3"])
+    code = election.get_code("amend reissue A3")
+    election.recover_ledger(1)
+    election.run_command("amend remove A2", computer=SECOND)
+    assert "Lost in a recovery" in election.restore_history(FIRST).stderr
+    output = mark_members(election, ["A1", "A3"]).stdout
+    assert "Marked: 1 of 2" in output and "NOT marked: A3" in output
+    assert election.is_working(code)
 
 
 def test_restored_reissue_with_a_lower_sequence_than_the_lost_mark_is_kept(election):

@@ -25,6 +25,8 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     The ledger has `amendments`, or they are being restored. It has rejected the restoration of the
     `lost` ones. A history `is_new` until a command reads the ledger while no recovery awaits.
+    A restoration changes sequence numbers, so `seen_nonces` keeps the order in which this computer
+    first saw the amendments, up to the last time that the ledger lacked one.
     """
 
     version: int = AMENDMENT_HISTORY_VERSION
@@ -33,6 +35,7 @@ class HistoryDocument(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     lost: list[AnyAmendment] = []
     recovery_ids: list[Bytes32] = []
     is_new: bool = False
+    seen_nonces: list[bytes] = []
 
     def may_have_been_dropped(self, recoveries: Sequence[PastRecovery]) -> bool:
         """Return whether to restore the last amendment, whose command was interrupted.

@@ -202,7 +202,11 @@ class AmendmentSession:
                 verify_amendment(self._manifest, amendment)
         except VerificationError as error:
             raise InputError(f"{history.path} was changed: {error}") from error
-        self._store_document(self._build_document(missing))
+        document = self._build_document(missing)
+        if missing:
+            nonces = [*document.seen_nonces, *(item.nonce for item in stored if item.nonce)]
+            document = replace(document, seen_nonces=list(dict.fromkeys(nonces)))
+        self._store_document(document)
         for path in adopted_paths:
             path.unlink(missing_ok=True)
         history.delete_extension_files(len(self.log.entries))
@@ -253,6 +257,7 @@ class AmendmentSession:
             lost=[item for item in document.lost if not _find_commit(self.log, item)],
             recovery_ids=list(dict.fromkeys(document.recovery_ids + recovery_ids)),
             is_new=document.is_new and self.recovery.digest is not None,
+            seen_nonces=document.seen_nonces,
         )
 
     def _store_document(self, document: HistoryDocument) -> None:

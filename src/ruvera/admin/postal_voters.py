@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from math import inf
 from pathlib import Path
 from secrets import token_bytes
 
@@ -132,11 +133,10 @@ def _find_rows_by_id(codes: CodesFile, member_ids: Sequence[str]) -> dict[str, C
 def select_cleared_voters(session: AmendmentSession, rows: Mapping[int, CodeRow]) -> set[int]:
     """Return the voters of `rows` whose mark a later amendment of that member may have cleared."""
     log = session.log
-    # A recovery can lose a batch of marks, and still restore the reissue that followed it. That
-    # changes its sequence number, so only the amendments that no recovery dropped can be ordered.
-    retained_count = min((item.amendment_count for item in session.recovery.recoveries), default=0)
-    preceding_counts = {
-        voter: min(item.sequence - 1, retained_count)
+    # A recovery can lose a batch of marks, and still restore the reissue that followed it.
+    positions = {nonce: index for index, nonce in enumerate(session.document.seen_nonces)}
+    lost_positions = {
+        voter: positions.get(item.nonce, -1)
         for item in session.document.lost
         if item.kind is AmendmentKind.POSTAL
         for voter in item.list_voters()
@@ -147,9 +147,10 @@ def select_cleared_voters(session: AmendmentSession, rows: Mapping[int, CodeRow]
         versions = rows[voter].iterate_versions()
         indexes = {row.voter_index for row in versions if row.is_granted(log)}
         history = (item for index in indexes for item in log.get_history(index))
-        kinds = {item.kind for item in history if item.sequence > preceding_counts.get(voter, 0)}
+        lost_position = lost_positions.get(voter, -1)
+        kinds = {item.kind for item in history if positions.get(item.nonce, inf) > lost_position}
         return AmendmentKind.POSTAL in kinds or (
-            voter in preceding_counts and AmendmentKind.REISSUE in kinds
+            voter in lost_positions and AmendmentKind.REISSUE in kinds
         )
 
     return set(filter(is_cleared, log.select_amended_voters(rows) - log.postal_voters))
