@@ -107,7 +107,7 @@ async def test_stopped_and_unresponsive_servers(deployment):
     findings = await wait_for_errors(deployment, expected)
     address = f"{HOST}:{deployment.manifest.servers[2].port}"
     message = findings["server_unreachable"]["message"]
-    assert message == f"server server-2 at {address}: connection refused"
+    assert message == f"{address}: connection refused"
     deployment._reservations[4].listen()
     findings = await wait_for_errors(deployment, expected, "--timeout 2")
     assert "no answer within 2 s" in findings["server_unreachable"]["message"]
@@ -186,6 +186,7 @@ async def test_rejected_browser_certificate(deployment, blocker_code, expected_t
     expected = [("browser_url_failed", "server-1"), (blocker_code, "server-1")]
     findings = await wait_for_errors(deployment, expected)
     assert expected_text in findings["browser_url_failed"]["message"]
+    assert findings[blocker_code]["message"].startswith("the browser certificate")
 
 
 async def test_certificate_that_expires_during_the_vote(deployment):

@@ -278,6 +278,7 @@ def test_shares_follow_the_confirmations_of_three_holders(opened):
     opened.run_trustees()
     assert opened.ledger.state.counts == (12, 8)
     assert all(item.describe_status().startswith("Complete") for item in opened.trustees)
+    assert {item.trustee.get_status().key.step for item in opened.trustees} == {"complete"}
 
 
 def test_encrypted_paper_ballots_are_reported_and_decrypted_with_the_total(opened):
@@ -321,6 +322,7 @@ def test_status_does_not_call_a_cancelled_election_closed(opened):
     assert ledger.append_joint_entry(ElectionCancelled(REASON)).is_accepted
     opened.run_trustees()
     assert opened.trustees[0].describe_status().startswith("Complete: the election is cancelled.")
+    assert opened.trustees[0].trustee.get_status().key.step == "complete"
 
 
 def test_early_close_waits_for_the_trustees_own_clock(opened):

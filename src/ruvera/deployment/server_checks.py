@@ -62,7 +62,8 @@ def _check_conditions(probes: Sequence[ServerProbe]) -> Iterator[Finding]:
             message = "the election is cancelled or past its closing time, so nobody can vote"
             yield Finding("election_ended", message, (probe.name,))
         for blocker in probe.status.blocker_details:
-            yield Finding(blocker.code, blocker.message, (probe.name,))
+            message = blocker.message.removeprefix(f"{probe.name}: ")
+            yield Finding(blocker.code, message, (probe.name,))
         for warning in probe.status.warnings:
             # The affected server reports these as its own blockers.
             if warning.code not in CERTIFICATE_BLOCKER_CODES:

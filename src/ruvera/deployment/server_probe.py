@@ -43,5 +43,6 @@ async def probe_server(manifest: Manifest, index: int, timeout_s: float) -> Serv
         return Finding("server_unreachable", message, (name,))
     except RuveraError as error:
         cause = str(error).removeprefix("no server is available; last failure: ")
+        cause = cause.removeprefix(f"server {name} at ").removeprefix(f"server {name}: ")
         return Finding("server_unreachable", cause, (name,))
     return ServerProbe(name, status, *offsets_s, int(match[1]) if match else 0, contacts)

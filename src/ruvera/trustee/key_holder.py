@@ -57,8 +57,10 @@ class KeyHolder:
 
     def get_status(self) -> KeyStatus:
         """Return the current step. The mirror must be loaded."""
-        names = list_awaited_key_trustees(self._mirror.ledger.state)
-        return replace(self._status, awaited_trustees=tuple(names))
+        state = self._mirror.ledger.state
+        if state.is_finished and self._status.step is not KeyStep.REFUSED:
+            return KeyStatus(KeyStep.COMPLETE)
+        return replace(self._status, awaited_trustees=tuple(list_awaited_key_trustees(state)))
 
     async def run_forever(self) -> None:
         """Submit this trustee's next entry until the ledger has it, until cancelled."""

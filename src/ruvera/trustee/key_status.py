@@ -22,6 +22,7 @@ class KeyStep(StrEnum):
     VERIFYING = "verifying"
     AWAITING_CONFIRMATION = "awaiting_confirmation"
     DECRYPTING = "decrypting"
+    COMPLETE = "complete"
     REFUSED = "refused"
 
 
@@ -83,7 +84,7 @@ def describe_turnout(report: TurnoutReport) -> str:
 
 
 def describe_key_status(status: KeyStatus, manifest: Manifest) -> str:
-    """Return the sentences for the holder. Empty between the opening and the close."""
+    """Return the sentences for the holder. Empty from the opening to the close, and at the end."""
     names = ", ".join(status.awaited_trustees)
     match status.step:
         case KeyStep.STARTING:
@@ -93,7 +94,7 @@ def describe_key_status(status: KeyStatus, manifest: Manifest) -> str:
         case KeyStep.GENERATING:
             awaited = f"trustees: {names}" if names else "the servers"
             return f"Generating the election key. Waiting for {awaited}."
-        case KeyStep.AWAITING_CLOSE:
+        case KeyStep.AWAITING_CLOSE | KeyStep.COMPLETE:
             return ""
         case KeyStep.AWAITING_DEADLINE:
             return (
