@@ -545,7 +545,9 @@ def test_close_of_a_dropped_branch_admits_no_recovery_but_its_own(election):
     branches = election.list_branches()
     assert not election.try_recovery(WAIVER._replace(kept_root=find_branch(branches, 0).root))
     assert "lacks a signed close" in describe_blocker(election)
-    assert election.keep_branch(next(x for x in branches if "closed" in x.notes), branches)
+    root = next(item.root for item in branches if "closed" in item.notes)
+    election.empty_directories()
+    assert election.try_recovery(DISCARD_AND_WAIVER._replace(kept_root=root))
     assert election.get_state().counts == counts
 
 
