@@ -16,6 +16,7 @@ from ruvera.serialization import encode
 from tests.simulation.harness.attack_scenarios import FIRST_LEADER, ScriptedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.operators import Operators
+from tests.support.branch_choice import CHOICE_PREFIX, parse_branches
 from tests.support.malicious_archive import CertifiedBranch
 
 # Each test needs receipts for all 20 devices, whose round trips are random.
@@ -207,7 +208,9 @@ def test_former_leader_cannot_resume_a_dropped_log(source):
         election.crash_server(FIRST_LEADER)
         if source == "backup":
             for host in hosts:
-                assert "later commit contradicts" in host.program.context.replica.describe_blocker()
+                blocker = host.program.context.replica.describe_blocker()
+                assert blocker.startswith(CHOICE_PREFIX)
+                assert len(devices) in {item.ballot_count for item in parse_branches(blocker)}
                 host.wipe_disk()
             operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")
