@@ -12,6 +12,7 @@ from ruvera.serialization import encode
 from tests.page.device_vectors import MEMBER_COUNT, Recorder
 from tests.support.clusters import (
     LocalVoter,
+    create_certificate,
     create_fallback_request,
     create_open_ledger,
     create_unchecked_roster,
@@ -38,34 +39,41 @@ def prove_deposit(recorder: Recorder, request: frames.DepositRequest) -> frames.
 
 def record_exclusive_deposit(recorder: Recorder) -> None:
     cluster = recorder.start_cluster()
-    ledger, voters = recorder.ledger, recorder.voters
-    fallback = create_fallback_request(voters[1], voters[0])
+    ledger, headers = recorder.ledger, cluster.deals.headers
+    certificate = create_certificate(ledger.election)
+    welcome = create_welcome(ledger, reserve_certificate=certificate.certificate)
+    fallback = certificate, UNPROVEN
     recorder.add_valid("exclusive request", EXCLUSIVE)
-    recorder.add_valid("fallback request", fallback)
+    recorder.add_valid("exclusive request after a certificate", certificate, EXCLUSIVE)
+    recorder.add_valid("fallback request", *fallback)
+    recorder.add_valid("fallback request after a certifying welcome", welcome, UNPROVEN)
     recorder.add_valid("fallback request without a reserve", UNPROVEN)
+    recorder.add_valid("empty certificate", frames.ReserveCertified(b""), UNPROVEN)
+    recorder.add_valid("request for the deposit that was sent", EXCLUSIVE, UNPROVEN)
     recorder.add_invalid("roster without a reserve", replace(cluster.roster, reserve_proof=b""))
-    recorder.add_invalid("fallback request for another join", create_fallback_request(voters[1]))
-    recorder.add_invalid("truncated join keys", replace(fallback, join_keys=fallback.join_keys[1:]))
-    for frame, headers in [
-        (fallback, [voters[1].join.header, voters[0].join.header]),
-        (cluster.roster, cluster.deals.headers),
+    roster = replace(cluster.roster, reserve_proof=certificate.certificate)
+    recorder.add_invalid("roster with only the certificate", roster)
+    for frame, field, signed_headers in [
+        (certificate, "certificate", []),
+        (welcome, "reserve_certificate", []),
+        (cluster.roster, "reserve_proof", headers),
     ]:
         for name, reserve_proof in {
-            "one signer": sign_reserve(ledger.election, headers, [0]),
-            "a repeated signer": sign_reserve(ledger.election, headers, [0, 0]),
-            "a wrong signature": frame.reserve_proof[:-64] + bytes(64),
+            "one signer": sign_reserve(ledger.election, signed_headers, [0]),
+            "a repeated signer": sign_reserve(ledger.election, signed_headers, [0, 0]),
+            "a wrong signature": getattr(frame, field)[:-64] + bytes(64),
             "other joins": sign_reserve(ledger.election, headers[1:]),
         }.items():
             description = f"{type(frame).__name__} whose reserve proof has {name}"
-            recorder.add_invalid(description, replace(frame, reserve_proof=reserve_proof))
+            recorder.add_invalid(description, replace(frame, **{field: reserve_proof}))
     recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
-    recorder.add_valid("roster after a fallback", fallback, cluster.roster)
-    recorder.add_valid("upgraded fallback", fallback, EXCLUSIVE)
-    recorder.add_valid("roster after an upgrade", fallback, EXCLUSIVE, cluster.roster)
+    recorder.add_valid("roster after a fallback", *fallback, cluster.roster)
+    recorder.add_valid("upgraded fallback", *fallback, EXCLUSIVE)
+    recorder.add_valid("roster after an upgrade", *fallback, EXCLUSIVE, cluster.roster)
     recorder.add_valid("heartbeat for a set", frames.Waiting(5000, False, frames.WaitReason.SET))
     proof = prove_deposit(recorder, EXCLUSIVE)
-    recorder.add_valid("repeated request", fallback)
-    recorder.add_valid("request of another choice", fallback, choice=1)
+    recorder.add_valid("repeated request", *fallback)
+    recorder.add_valid("request of another choice", *fallback, choice=1)
     recorder.add_valid("one proof after a restart", proof)
     recorder.add_valid("two proofs after a restart", proof, proof)
     recorder.add_valid("two proofs after another choice", proof, proof, choice=1)

@@ -10,12 +10,12 @@ from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit
 from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.protocol.device_state import decode_device_state
 from ruvera.protocol.outcome import Outcome
-from ruvera.protocol.reserve_proof import pack_join_keys
 from ruvera.serialization import encode
 from tests.support.clusters import (
     LocalVoter,
     ScriptedCluster,
     assert_frame_refused,
+    create_certificate,
     create_fallback_request,
     create_open_ledger,
     create_receipt,
@@ -140,26 +140,26 @@ def test_request_for_a_fallback_without_a_proof_yields_an_exclusive_deposit(vote
 
 @pytest.mark.parametrize("signers", [[0], [0, 0]])
 def test_reserve_proof_needs_more_than_f_distinct_servers(ledger, cluster, voter, signers):
-    for frame, headers in [
-        (create_fallback_request(voter), [voter.join.header]),
-        (cluster.roster, cluster.deals.headers),
+    for frame in [
+        frames.ReserveCertified(sign_reserve(ledger.election, [], signers)),
+        create_welcome(ledger, reserve_certificate=sign_reserve(ledger.election, [], signers)),
+        replace(
+            cluster.roster,
+            reserve_proof=sign_reserve(ledger.election, cluster.deals.headers, signers),
+        ),
     ]:
-        proof = sign_reserve(ledger.election, headers, signers)
-        assert_frame_refused(voter, replace(frame, reserve_proof=proof), "reserve is not proven")
+        assert_frame_refused(voter, frame, "reserve is not proven")
     assert voter.deliver_frame(EXCLUSIVE).public.is_exclusive
 
 
 def test_reserve_proof_of_earlier_joins_is_refused(ledger, cluster, voter):
     """K294: a gateway could replay the proof after its reserve had ended."""
     earlier_cluster = ScriptedCluster(start_voters(ledger, range(10, 20)))
-    request = create_fallback_request(earlier_cluster.members[1])
-    header = replace(voter.join.header, signing_key=bytes(32))
+    headers = [replace(voter.join.header, signing_key=bytes(32)), *cluster.deals.headers[1:]]
     for frame in [
-        request,
-        replace(request, join_keys=pack_join_keys([voter.join.header])),
-        frames.DepositRequest(
-            False, sign_reserve(ledger.election, [header]), pack_join_keys([header])
-        ),
+        frames.ReserveCertified(earlier_cluster.roster.reserve_proof),
+        replace(cluster.roster, reserve_proof=create_certificate(ledger.election).certificate),
+        replace(cluster.roster, reserve_proof=sign_reserve(ledger.election, headers)),
         replace(cluster.roster, reserve_proof=earlier_cluster.roster.reserve_proof),
     ]:
         assert_frame_refused(voter, frame, "reserve is not proven")
@@ -344,7 +344,8 @@ def test_withdrawn_proof_returns_only_with_an_honest_server(ledger, voter):
 
 def test_proof_survives_a_queue_and_the_heartbeats_after_its_repetition(ledger, voter):
     device = voter.load_device()
-    deposit = voter.apply_step(device.handle_frame(encode(create_fallback_request(voter))))
+    device.handle_frame(encode(create_certificate(ledger.election)))
+    deposit = voter.apply_step(device.handle_frame(encode(frames.DepositRequest(False))))
     proof = frames.Deposited(record_test_deposits(ledger, deposit))
     device.handle_frame(encode(proof))
     device.build_hello(0)

@@ -58,11 +58,15 @@ def sign_reserve(
     )
 
 
-def create_fallback_request(*voters: "LocalVoter") -> frames.DepositRequest:
-    """Return a request for a fallback, with a reserve proof of the latest joins of `voters`."""
-    headers = [voter.join.header for voter in voters]
-    proof = sign_reserve(voters[0].ledger.election, headers)
-    return frames.DepositRequest(False, proof, pack_join_keys(headers))
+def create_certificate(election: TestElection) -> frames.ReserveCertified:
+    """Return the frame that lets a device of `election` make a fallback before its deal."""
+    return frames.ReserveCertified(sign_reserve(election, []))
+
+
+def create_fallback_request(voter: "LocalVoter") -> frames.DepositRequest:
+    """Return a request for a fallback, and give `voter` the certificate after each restart."""
+    voter.has_certificate = True
+    return frames.DepositRequest(False)
 
 
 def replace_members(
@@ -88,6 +92,7 @@ class LocalVoter:
         self.result: CastResult | None = None
         self.traffic: list[frames.ServerFrame | frames.DeviceFrame] = []
         self.wall_time_s = ledger.manifest.opens_at_s
+        self.has_certificate = False
         self._device_class = device_class
 
     @property
@@ -101,6 +106,8 @@ class LocalVoter:
         key = ledger.state.election_key
         device = self._device_class(ledger.manifest, key, credential, self.state, ledger.rng)
         device.wall_clock = lambda: self.wall_time_s
+        if self.has_certificate:
+            device._depositor.accept_certificate(sign_reserve(ledger.election, []))
         return device
 
     def cast_ballot(self, choice: int | None) -> None:

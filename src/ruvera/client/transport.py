@@ -55,8 +55,13 @@ class _Receiver(WSListener, asyncio.Protocol):
         self.unsent_frame: bytes | None = None
 
     def on_ws_connected(self, transport: WSTransport) -> None:
-        if self.unsent_frame is not None:
-            transport.send(WSMsgType.BINARY, self.unsent_frame)
+        self.flush_frame(transport)
+
+    def flush_frame(self, transport: WSTransport) -> None:
+        """Send the first frame if the upgrade request could not carry it."""
+        frame, self.unsent_frame = self.unsent_frame, None
+        if frame is not None:
+            transport.send(WSMsgType.BINARY, frame)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close_reason = self.close_reason or str(exc or "the connection was closed")
@@ -130,6 +135,8 @@ class WebSocketConnection:
             self._transport.set_protocol(self._protocol)
             self._protocol.connection_made(self._transport)
         else:
+            # A deposit does not wait for the upgrade, since its member may leave before that.
+            self._receiver.flush_frame(self._protocol.transport)
             self._protocol.transport.send(WSMsgType.BINARY, frame)
         if not self._transport.is_closing():
             # The kernel has reset this if it sent a delayed acknowledgement.

@@ -54,6 +54,8 @@ RECEIPT_CHECK_TIMEOUT_S = 30.0
 WRITE_TIMEOUT_S = 10.0
 # With CAST_TIMEOUT_S, this stays under 5 minutes.
 LAST_WRITE_TIMEOUT_S = 10.0
+# The event loop rounds its timers to milliseconds.
+TIMER_SLACK_S = 0.002
 
 DeviceFactory = Callable[[Manifest, Point | None, Credential, bytes | None, Random], Device]
 Reporter = Callable[[Manifest, Checkpoint], Awaitable[CheckpointStatus | None]]
@@ -71,6 +73,17 @@ class CastProgress:
     server: ServerInfo | None
     is_queued: bool = False
     deposit_proof: DepositProof | None = None
+
+
+async def _receive_frame(link: GatewayLink, timeout_s: float | None) -> bytes | None:
+    """Like `link.receive`, but also return None after `timeout_s`."""
+    if timeout_s is None:
+        return await link.receive()
+    timer = asyncio.get_running_loop().call_later(timeout_s, link.wake)
+    try:
+        return await link.receive()
+    finally:
+        timer.cancel()
 
 
 class VoterClient:
@@ -260,11 +273,21 @@ class VoterClient:
                 link.record_progress()
                 link.expect_frame(device.start_hello_timer(is_after_open=True))
                 await link.send(self._build_hello(gateway))
-            elif (frame := await link.receive()) is not None:
+            elif (delay_s := device.get_deposit_delay_s()) is not None and delay_s < TIMER_SLACK_S:
+                if not await self._send_deposit(link, self._apply_step(device.send_deposit())):
+                    await link.disconnect("the state of the deposit is not stored")
+            elif (frame := await _receive_frame(link, delay_s)) is not None:
                 has_answered = True
                 if await self._handle_frame(link, gateway, frame):
                     return True
         return False
+
+    async def _send_deposit(self, link: GatewayLink, step: Step) -> bool:
+        """Send the deposit in `step`, if any, and return False if its write has failed."""
+        is_durable = not step.frames or await self._wait_until_durable()
+        for frame in step.frames:
+            await link.send(frame)
+        return is_durable
 
     async def _wait_until_durable(self) -> bool:
         """Return whether the frames of the latest step may be sent.
@@ -310,6 +333,7 @@ class VoterClient:
             self._result = step.result if self._cast_lock.locked() else None
             return True
         if step.retry_after_s is not None:
+            await self._send_deposit(link, step)
             link.prefer_server(step.next_server)
             await link.disconnect("it cannot serve the device", step.retry_after_s)
             return False

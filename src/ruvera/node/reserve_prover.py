@@ -162,9 +162,10 @@ class ReserveProver:
         """Return whether the ledger needs no voter of `request` for its reserve."""
         if not self._replica.is_ready or self._replica.contact_age_s >= MAX_CONTACT_GAP_S:
             return False
-        return self._count_usable_reserve() >= RESERVE_SIZE or not any(
-            map(self.is_voter_needed, list_voter_indexes(request.join_keys))
-        )
+        if self._count_usable_reserve() >= RESERVE_SIZE:
+            return True
+        voter_indexes = list_voter_indexes(request.join_keys)  # A certificate is for any voter.
+        return bool(voter_indexes) and not any(map(self.is_voter_needed, voter_indexes))
 
     def _handle_request(self, sender: int, request: ReserveRequest) -> None:
         self._sign_request(request, partial(self._runtime.send, sender))

@@ -38,23 +38,19 @@ LAGS_PER_EXCHANGE = 10
 MIN_REPORT_INTERVAL_S = 1.5 * PEER_TIMEOUT_S
 MIN_REPORT_LIFETIME_S = 5 * PEER_TIMEOUT_S
 MAX_REPORTS_PER_TICK = 3
-MIN_STALL_S = PEER_TIMEOUT_S / 2
-STALL_MEMORY_S = 30 * PEER_TIMEOUT_S
 BACKLOG_MEMORY_S = 3 * PEER_TIMEOUT_S
 # A backlog counts until its sender withdraws it. Only a stopped server is silent for this long.
-BACKLOG_LIFETIME_S = STALL_MEMORY_S
+BACKLOG_LIFETIME_S = 30 * PEER_TIMEOUT_S
 
 
 class LoadReport(Record, frozen=True, tag="load_report"):
     """The share of the time in which the sender's event loop was busy, and that loop's lag.
 
-    `has_stalled` is true for STALL_MEMORY_S after one timer was late by MIN_STALL_S, and
-    `has_backlog` for BACKLOG_MEMORY_S after casts or deposits waited for capacity.
+    `has_backlog` is true for BACKLOG_MEMORY_S after casts or deposits waited for capacity.
     """
 
     cpu_percent: Annotated[int, Meta(ge=0, le=100)]
     lag_ms: Annotated[int, Meta(ge=0, le=MAX_LAG_MS)]
-    has_stalled: bool = False
     has_backlog: bool = False
 
     @property
@@ -65,7 +61,7 @@ class LoadReport(Record, frozen=True, tag="load_report"):
     @property
     def is_idle(self) -> bool:
         """Whether this says no more than the absence of a report."""
-        return self.load <= IDLE_LOAD and not self.has_stalled and not self.has_backlog
+        return self.load <= IDLE_LOAD and not self.has_backlog
 
     @property
     def weight(self) -> float:
@@ -81,7 +77,7 @@ class ServerLoads:
     """The gateway calls `record_sample`, on every tick while `is_reporting`.
 
     `mean_load` is that of the live servers. `lag_s` is this server's lag or, if that is greater,
-    one that a quarter of the servers and more than f reach. `has_stalls` follows the same rule.
+    one that a quarter of the servers and more than f reach.
     `has_backlog` pauses the grace, so it needs a majority of all servers, as the clocks do.
     It does not depend on how late any server's ticks are.
     """
@@ -89,8 +85,8 @@ class ServerLoads:
     def __init__(self, runtime: Runtime, manifest: Manifest, replica: Replica) -> None:
         self.mean_load = IDLE_LOAD
         self.lag_s = 0.0
-        self.has_stalls = self.has_backlog = False
-        self._stall_expiry_s = self._backlog_expiry_s = -inf
+        self.has_backlog = False
+        self._backlog_expiry_s = -inf
         self._runtime = runtime
         self._replica = replica
         self._server_count = server_count = manifest.server_count
@@ -171,12 +167,6 @@ class ServerLoads:
             return self._runtime.rng.choice(servers)
         return self._runtime.rng.choices(servers, self._list_weights(servers))[0]
 
-    def record_timer_delay(self, delay_s: float) -> None:
-        """Record that one timer was late by `delay_s`."""
-        if delay_s >= MIN_STALL_S:
-            self.has_stalls = True
-            self._stall_expiry_s = self._runtime.get_monotonic_s() + STALL_MEMORY_S
-
     def set_backlog_source(self, has_backlog: Callable[[], bool]) -> None:
         """Have each sample ask `has_backlog` whether to call `record_backlog`."""
         self._has_own_backlog = has_backlog
@@ -198,8 +188,8 @@ class ServerLoads:
         if self._has_own_backlog():
             self.record_backlog()
         had_backlog = runtime.server_index in self._backlog_expiries_s
-        has_stalled, has_backlog = now_s < self._stall_expiry_s, now_s < self._backlog_expiry_s
-        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_stalled, has_backlog)
+        has_backlog = now_s < self._backlog_expiry_s
+        report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_backlog)
         self._handle_report(runtime.server_index, report)
         if not report.is_idle:
             self._send_reports(report, elapsed_s)
@@ -254,8 +244,6 @@ class ServerLoads:
         own_report, _ = self._reports.get(own_index, (_IDLE_REPORT, 0.0))
         common_lag_ms = lags_ms[-1] if len(lags_ms) == self._min_reporter_count else 0
         self.lag_s = max(own_report.lag_ms, common_lag_ms) / 1000
-        stall_count = sum(item.has_stalled for item, _ in self._reports.values())
-        self.has_stalls = own_report.has_stalled or stall_count >= self._min_reporter_count
         expiries_s = self._backlog_expiries_s
         self._backlog_expiries_s = {
             key: end_s for key, end_s in expiries_s.items() if end_s > now_s

@@ -1,5 +1,7 @@
 """A device's deposit, which runs beside its attempts: none, then sent, then proven.
 
+The device sends it by its own timer, since an overloaded gateway's timers are late.
+
 A cast has at most one deposit. It is persisted before it is sent. Only its kind can change, from
 fallback to exclusive, since a recovery may drop the reserve. The proof is not persisted, since a
 recovery may drop its entry while the device is away. It is withdrawn when a gateway lacks the
@@ -34,7 +36,7 @@ from ruvera.protocol.digests import compute_commitment_digest
 from ruvera.protocol.frames import DepositKind, WaitReason
 from ruvera.protocol.join import get_ballot_key
 from ruvera.protocol.outcome import build_deposit_message
-from ruvera.protocol.reserve_proof import verify_join_is_listed, verify_reserve_proof
+from ruvera.protocol.reserve_proof import CERTIFICATE_JOIN_KEYS, verify_reserve_proof
 from ruvera.protocol.server_claims import ServerClaims
 from ruvera.serialization import encode
 
@@ -42,6 +44,14 @@ from ruvera.serialization import encode
 # roll, a fallback gains nothing, and a gateway's request for one could only leave a set short:
 # the proof of the reserve does not cover the deposits that its accomplices void.
 SMALL_ROLL_SIZE = 2 * MIN_SET_SIZE + 1
+# The age of a cast at its deposit. Most clusters have ended a response time after the first value.
+# The second leaves the servers half of a second, so that the proof arrives within 3 s.
+CLUSTER_DURATION_S = 2.0
+LATEST_DEPOSIT_S = 2.5
+# A lobby's request for an exclusive deposit must still come first.
+EARLIEST_DEPOSIT_S = 1.5
+# Besides the response time, for an answer to the Hello that decides which deposit is sent.
+HELLO_ANSWER_TIMEOUT_S = 0.25
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +98,12 @@ class Depositor:
         self._deposited_at_s = -inf
         # Whether a gateway's ledger has lacked a deposit of the voter after the cast began.
         self._is_cast_first = False
+        self._has_certificate = False
+        # The age of the cast at which the deposit is due, and the one sent since the latest Hello.
+        self._due_s = inf
+        self._sent_deposit: frames.Deposit | None = None
+        # After a deposit, the device would accept fewer refusals.
+        self._is_refused = False
 
     @property
     def may_deal(self) -> bool:
@@ -102,9 +118,50 @@ class Depositor:
             return DepositKind.EXCLUSIVE
         return None if self._state.deposit is None else DepositKind.FALLBACK
 
+    @property
+    def needs_certificate(self) -> bool:
+        """Whether a reserve certificate would make the cast's deposit a fallback."""
+        state = self._state
+        is_seated = state.attempt is not None and state.attempt.seat is not None
+        is_undecided = state.deposit is None and self.may_deal and not is_seated
+        is_small_roll = self._manifest.roll_size <= SMALL_ROLL_SIZE
+        return is_undecided and not is_small_roll and not self._has_certificate
+
     def start_cast(self) -> None:
         """Forget what gateways have said during an earlier cast."""
-        self.proof, self._is_cast_first = None, False
+        self.proof, self._is_cast_first, self._is_refused = None, False, False
+        self.stop_timer()
+
+    def accept_certificate(self, certificate: bytes) -> None:
+        """Verify the reserve's `certificate`, unless it is empty or the device has one."""
+        if certificate and not self._has_certificate:
+            verify_reserve_proof(self._manifest, CERTIFICATE_JOIN_KEYS, certificate)
+            self._has_certificate = True
+
+    def start_timer(self, response_time_s: float) -> None:
+        """Schedule the deposit for the gateway that now gets a Hello."""
+        due_s = min(CLUSTER_DURATION_S + response_time_s, LATEST_DEPOSIT_S - response_time_s)
+        self._due_s = max(due_s, EARLIEST_DEPOSIT_S) if self._state.deposit is None else 0.0
+        if self.needs_certificate or self._state.earlier_deposit is not None:
+            answer_s = self._clock.get_cast_duration_s() + response_time_s + HELLO_ANSWER_TIMEOUT_S
+            self._due_s = max(self._due_s, answer_s)
+        self._sent_deposit = None
+
+    def stop_timer(self) -> None:
+        """Send no unrequested deposit until the next Hello."""
+        self._due_s = inf
+
+    def get_delay_s(self) -> float | None:
+        """Return the time until the deposit is due, or None if the gateway needs none."""
+        is_sent = self._sent_deposit is not None
+        if self._due_s == inf or is_sent or self.proof is not None or self._is_refused:
+            return None
+        return max(self._due_s - self._clock.get_cast_duration_s(), 0.0)
+
+    def encode_unsent(self, deposit: frames.Deposit) -> tuple[bytes, ...]:
+        """Return the frame of `deposit`, unless it was the last one sent since the Hello."""
+        is_sent, self._sent_deposit = deposit == self._sent_deposit, deposit
+        return () if is_sent else (encode(deposit),)
 
     def list_deposit_digests(self) -> tuple[bytes, ...]:
         """Return the `deposit_digests` of a Hello."""
@@ -129,17 +186,13 @@ class Depositor:
         deposits = (self._state.deposit, self._state.earlier_deposit)
         return next((item for item in deposits if self._compute_digest(item) == digest), None)
 
-    def is_exclusive_due(self, attempt: Attempt, request: frames.DepositRequest) -> bool:
-        """Return whether a first deposit of `attempt` is exclusive, or raise VerificationError."""
+    def is_exclusive_due(self, attempt: Attempt, is_requested: bool) -> bool:
+        """Return whether a first deposit of `attempt` is exclusive."""
         if attempt.seat is not None or attempt.join.header.exposure_count:
             return False
         is_small_roll = self._manifest.roll_size <= SMALL_ROLL_SIZE
-        is_proven = bool(request.reserve_proof)
-        if request.is_exclusive or self._state.is_exclusive or is_small_roll or not is_proven:
-            return True
-        verify_join_is_listed(attempt.join.header, request.join_keys)
-        verify_reserve_proof(self._manifest, request.join_keys, request.reserve_proof)
-        return False
+        is_certified = self._has_certificate
+        return is_requested or self._state.is_exclusive or is_small_roll or not is_certified
 
     def store_deposit(self, election_key: Point, attempt: Attempt, is_exclusive: bool) -> None:
         """Make the cast's deposit from the undealt `attempt`, under a new polynomial."""
@@ -158,15 +211,16 @@ class Depositor:
         self._deposited_at_s = self._clock.wall_clock()
         self._claims.clear()  # An earlier refusal says nothing about this deposit.
 
-    def upgrade_fallback(self, attempt: Attempt) -> None:
-        """Make the stored fallback exclusive if `attempt` could still deal."""
+    def upgrade_fallback(self, attempt: Attempt) -> bool:
+        """Make the stored fallback exclusive if `attempt` could still deal. Return if it did."""
         state, deposit = self._state, self._state.deposit
         is_undealt = self.may_deal and attempt.seat is None
         if deposit is None or deposit.public.join != attempt.join or not is_undealt:
-            return
+            return False
         state.deposit = upgrade_deposit(self._manifest, deposit, SigningKey(attempt.signing_seed))
         state.is_exclusive = True
         self._deposited_at_s = self._clock.wall_clock()
+        return True
 
     def handle_proof(self, frame: frames.Deposited, gateway_name: str) -> Step:
         """Process the gateway's proof of the voter's deposit."""
@@ -205,7 +259,12 @@ class Depositor:
         return True
 
     def withdraw_denied_proof(self, frame: frames.ServerFrame) -> None:
-        """Forget `proof` if `frame` shows that its gateway lacks the deposit."""
+        """Forget `proof` if `frame` shows that its gateway lacks the deposit.
+
+        A refusal also suspends the timer, until a gateway accepts the cast.
+        """
+        if isinstance(frame, frames.Refused | frames.Waiting | frames.Roster):
+            self._is_refused = isinstance(frame, frames.Refused)
         if isinstance(frame, frames.DepositRequest):
             self._is_cast_first |= frame.listed_deposit is None
         elif isinstance(frame, frames.Waiting):
@@ -213,7 +272,7 @@ class Depositor:
         if self.proof is not None and self._is_denial(frame):
             # One server suffices, since the member only stays until f + 1 prove it again.
             self._claims.discard_claim(self.proof.digest)
-            self.proof, self._deposited_at_s = None, -inf
+            self.proof, self._sent_deposit, self._deposited_at_s = None, None, -inf
 
     def _is_own_deposit(self, digest: bytes) -> bool:
         """Return whether `digest` is that of this cast's deposit."""
@@ -229,6 +288,9 @@ class Depositor:
         match frame:
             case frames.Welcome():
                 return frame.deposit_entry is None and frame.receipt is None
+            case frames.Waiting(reason=WaitReason.QUEUED):
+                # A Hello that states a deposit gets a DepositRequest instead.
+                return self.is_proof_due and self.kind is None
             case frames.Waiting():
                 return self.is_proof_due and frame.reason in (WaitReason.LOBBY, WaitReason.CLUSTER)
         return isinstance(frame, frames.DepositRequest | frames.Refused)

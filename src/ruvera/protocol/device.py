@@ -244,6 +244,7 @@ class Device:
     def build_open(self) -> bytes:
         """Return the first frame of a connection without a Hello. It has nothing of the choice."""
         version, digest = frames.PROTOCOL_VERSION, self._manifest.digest
+        self._depositor.stop_timer()
         voter_key, has_key = self._voter_key.public_key, self._tracker.election_key is not None
         return encode(frames.Open(version, digest, self._state.voter_index, voter_key, has_key))
 
@@ -265,8 +266,19 @@ class Device:
             gateway_signature=self._get_signing_key().sign(gateway_digest),
             deposit_kind=self._depositor.kind,
             deposit_digests=self._depositor.list_deposit_digests(),
+            needs_reserve_certificate=self._depositor.needs_certificate,
         )
+        self._depositor.start_timer(response_time_ms / 1000)
         return encode(hello)
+
+    def get_deposit_delay_s(self) -> float | None:
+        """Return when the driver calls `send_deposit`, or None. Any step can change that."""
+        has_ballot = self._state.deposit is not None or self.has_stored_choice
+        return self._depositor.get_delay_s() if has_ballot and self.can_build_hello else None
+
+    def send_deposit(self) -> Step:
+        """Return the deposit for the gateway of the latest Hello. The frame timeout stays."""
+        return self._answer_deposit_request(frames.DepositRequest(is_exclusive=False))
 
     def start_hello_timer(self, is_after_open: bool) -> float:
         """Return the time within which the gateway answers the Hello that the driver now sends."""
@@ -300,15 +312,16 @@ class Device:
                     wait_reason=frame.reason,
                 )
             case frames.RetryAfter():
-                servers, index = self._manifest.servers, frame.server_index
-                server = servers[index] if index is not None and index < len(servers) else None
-                return Step(retry_after_s=frame.delay_ms / 1000, next_server=server)
+                return self._handle_redirect(frame)
             case frames.Refused():
                 return self._tracker.handle_refusal(frame)
         if not self.can_build_hello:
             raise VerificationError("the server sent a cluster's frame before the device's join")
         if isinstance(frame, frames.DepositRequest):
-            step = self._send_deposit(frame)
+            step = self._answer_deposit_request(frame)
+        elif isinstance(frame, frames.ReserveCertified):
+            self._depositor.accept_certificate(frame.certificate)
+            step = Step()
         elif isinstance(frame, frames.Deposited):
             step = self._depositor.handle_proof(frame, self.gateway_name)
         elif not self._depositor.may_deal:
@@ -332,12 +345,14 @@ class Device:
     def replace_join(self) -> Step:
         """Replace an undealt join after an invalid frame.
 
-        A server that knows the join could send the same frame through every gateway.
+        A server that knows the join could send the same frame through every gateway. Holders may
+        refuse an unproven fallback, and only its own join can upgrade it, so that is done instead.
         """
         if not self.is_casting or self.stage is not Stage.JOINED or not self.has_stored_choice:
             return Step()
-        self._state.attempt = None
-        self._start_attempt()
+        if self.deposit_proof or not self._depositor.upgrade_fallback(self._get_attempt()):
+            self._state.attempt = None
+            self._start_attempt()
         return Step(encode(self._state))
 
     def stop_dealing(self) -> None:
@@ -376,6 +391,7 @@ class Device:
 
     def _handle_welcome(self, welcome: frames.Welcome) -> Step:
         previous_state = copy(self._state)
+        self._depositor.accept_certificate(welcome.reserve_certificate)
         self._busy_next_frame_s = welcome.busy_next_frame_ms / 1000
         if (step := self._tracker.handle_welcome(welcome)) is not None:
             return step
@@ -418,23 +434,38 @@ class Device:
             self._manifest, election_key, voter_index, self._rng, self._ballot_class
         )
 
-    def _send_deposit(self, request: frames.DepositRequest) -> Step:
-        state = self._state
-        if (listed := request.listed_deposit) is not None:
-            if self._depositor.record_preceding_deposit(listed):
-                return Step(encode(state), retry_after_s=0.0)
-            if (deposit := self._depositor.find_deposit(listed.digest)) is not None:
-                return Step(frames=(encode(deposit),))
-        if state.deposit is None:
-            self._create_deposit(request)
-        elif request.is_exclusive:
-            self._depositor.upgrade_fallback(self._get_attempt())
-        return Step() if state.deposit is None else Step(encode(state), (encode(state.deposit),))
+    def _handle_redirect(self, frame: frames.RetryAfter) -> Step:
+        """Deposit before leaving, since the next connection may take longer than the member stays.
 
-    def _create_deposit(self, request: frames.DepositRequest) -> None:
+        A device that has had no opportunity to get the certificate keeps its chance of a cluster.
+        """
+        servers, index = self._manifest.servers, frame.server_index
+        server = servers[index] if index is not None and index < len(servers) else None
+        step, retry_s, delay_s = Step(), frame.delay_ms / 1000, self.get_deposit_delay_s()
+        is_uninformed = self._depositor.needs_certificate and self.status is None
+        if delay_s is not None and (delay_s <= retry_s or not is_uninformed):
+            step = self.send_deposit()
+        return structs.replace(step, retry_after_s=retry_s, next_server=server)
+
+    def _answer_deposit_request(self, request: frames.DepositRequest) -> Step:
+        state, depositor = self._state, self._depositor
+        if (listed := request.listed_deposit) is not None:
+            if depositor.record_preceding_deposit(listed):
+                return Step(encode(state), retry_after_s=0.0)
+            if (deposit := depositor.find_deposit(listed.digest)) is not None:
+                return Step(frames=depositor.encode_unsent(deposit))
+        if state.deposit is None:
+            self._create_deposit(request.is_exclusive)
+        elif request.is_exclusive:
+            depositor.upgrade_fallback(self._get_attempt())
+        if state.deposit is None:
+            return Step()
+        return Step(encode(state), depositor.encode_unsent(state.deposit))
+
+    def _create_deposit(self, is_exclusive_requested: bool) -> None:
         """Store the cast's deposit, unless the device has dealt and has no choice."""
         attempt, election_key = self._get_attempt(), self._get_election_key()
-        is_exclusive = self._depositor.is_exclusive_due(attempt, request)
+        is_exclusive = self._depositor.is_exclusive_due(attempt, is_exclusive_requested)
         # The deal has erased the remainder of its join, which may also have an earlier choice.
         if attempt.seat is not None:
             if (slots := self._decrypt_choice()) is None:
@@ -452,7 +483,7 @@ class Device:
         if not (is_unneeded and self.has_stored_choice and self.can_build_hello):
             return False
         if self._state.deposit is None:
-            self._create_deposit(frames.DepositRequest(is_exclusive=True))
+            self._create_deposit(is_exclusive_requested=True)
         self._state.encrypted_choice = self._get_attempt().encrypted_secrets = b""
         return True
 

@@ -23,8 +23,8 @@ class Stage(Enum):
 class Step(Struct, frozen=True):
     """The driver's next actions, in order: persist `state`, send `frames`, report `result`.
 
-    With `retry_after_s` the driver disconnects and tries another server after that delay. It also
-    fails over if no frame arrives within `next_frame_s` plus the round trip. With
+    With `retry_after_s` the driver then disconnects, and tries another server after that delay. It
+    also fails over if no frame arrives within `next_frame_s` plus the round trip. With
     `needs_agreement` it first passes other servers' answers to an Open to `handle_look_up`.
     """
 

@@ -106,6 +106,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     time replaces DEFAULT_NEXT_FRAME_S for that attempt.
 
     `deposit_entry` is that of a Deposited frame, while the voter's deposit awaits its subtotal.
+    `reserve_certificate` is that of a ReserveCertified frame, if the gateway has one.
     """
 
     next_frame_ms: DelayMs
@@ -120,6 +121,7 @@ class Welcome(Record, frozen=True, kw_only=True, tag="welcome"):
     receipt: Receipt | None = None
     busy_next_frame_ms: DelayMs = 0
     deposit_entry: ProvenEntry | None = None
+    reserve_certificate: bytes = b""
 
 
 class Roster(Record, frozen=True, tag="roster"):
@@ -190,16 +192,19 @@ class ListedDeposit(Record, frozen=True):
     age_ms: Index
 
 
-class DepositRequest(Record, frozen=True, tag="deposit_request"):
-    """A request for a Deposit. A device that is exposed or seated answers with a fallback.
+class ReserveCertified(Record, frozen=True, tag="reserve_certified"):
+    """The answer to a Hello with `needs_reserve_certificate`, once the ledger has a reserve."""
 
-    Any other makes a fallback only with a valid `reserve_proof` of `join_keys`, which has its join.
+    certificate: bytes
+
+
+class DepositRequest(Record, frozen=True, tag="deposit_request"):
+    """A request for a Deposit before the device's timer, or for the upgrade of its fallback.
+
     The gateway lacks the shares of `listed_deposit`, so a device that has it sends that one.
     """
 
     is_exclusive: bool
-    reserve_proof: bytes = b""
-    join_keys: bytes = b""
     listed_deposit: ListedDeposit | None = None
 
 
@@ -316,6 +321,8 @@ class Hello(Record, frozen=True, tag="hello"):
 
     `deposit_digests` name this cast's deposit, and one that preceded the cast. While the ledger
     has any other deposit of the voter, that is the later choice, and the cast gets no seat.
+
+    With `needs_reserve_certificate`, a deposit that precedes ReserveCertified is exclusive.
     """
 
     version: Index
@@ -328,10 +335,11 @@ class Hello(Record, frozen=True, tag="hello"):
     gateway_signature: bytes = b""
     deposit_kind: DepositKind | None = None
     deposit_digests: Annotated[tuple[Bytes32, ...], Meta(max_length=2)] = ()
+    needs_reserve_certificate: bool = False
 
 
 class Deposit(Record, frozen=True, tag="deposit"):
-    """The answer to DepositRequest, with one encrypted share for each trustee.
+    """One encrypted share for each trustee. It follows the device's timer, or a DepositRequest.
 
     A device that has dealt makes it from a new join, which no Hello names.
     """
@@ -404,6 +412,7 @@ ServerFrame = (
     | DeclineRequest
     | DepositRequest
     | Deposited
+    | ReserveCertified
 )
 ClusterReply = Deal | Confirm | Release | Complaint | Progress | Dissolve
 DeviceFrame = Open | Hello | ClusterReply | Present | Deposit

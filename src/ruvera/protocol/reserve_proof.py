@@ -1,9 +1,12 @@
 """The statements of f + 1 servers that their ledgers have a reserve for certain joins.
 
 After a deal or a fallback deposit, a ballot may be counted only beside ten exclusive ones. A device
-therefore does neither without this proof, and deposits exclusively instead. The statements cover
-the key of its join, which is secret until the cast, so no gateway can replay those of a reserve
-that has ended before. No rule of secrecy depends on the proof.
+therefore deals only with a proof that covers the key of its join. That is secret until the cast, so
+no gateway can replay the proof of a reserve that has ended before.
+
+A *certificate* is the proof of no join, and lets a device that has not dealt make a fallback. It
+can be replayed, so holders refuse that fallback while their ledgers lack the reserve, and the
+device can still upgrade it. No rule of secrecy depends on either.
 """
 
 from collections.abc import Iterable
@@ -16,6 +19,7 @@ from ruvera.protocol.frames import JoinHeader
 
 _INDEX_SIZE = 4
 JOIN_KEY_SIZE = _INDEX_SIZE + 32
+CERTIFICATE_JOIN_KEYS = b""
 
 
 def pack_join_keys(headers: Iterable[JoinHeader]) -> bytes:
@@ -42,12 +46,6 @@ def verify_reserve_proof(manifest: Manifest, join_keys: bytes, proof: bytes) -> 
         )
     except VerificationError as error:
         raise VerificationError(f"the reserve is not proven: {error}") from error
-
-
-def verify_join_is_listed(header: JoinHeader, join_keys: bytes) -> None:
-    """Require that the packed `join_keys` include the join of `header`."""
-    if pack_join_keys([header]) not in _split_join_keys(join_keys):
-        raise VerificationError("the reserve is not proven for this device's join")
 
 
 def _split_join_keys(data: bytes) -> list[bytes]:

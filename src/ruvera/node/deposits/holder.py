@@ -13,8 +13,15 @@ from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.deposit_table import DepositTable
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
-from ruvera.node.deposits.verification import build_summary, create_deposits_job, get_election_key
+from ruvera.node.deposits.verification import (
+    build_summary,
+    create_deposits_job,
+    get_election_key,
+    is_fallback_refused,
+    is_unexposed_fallback,
+)
 from ruvera.node.lifecycle.clock import ElectionClock
+from ruvera.node.reserve_prover import MAX_COMMIT_AGE_S
 from ruvera.node.timing import CAST_DEADLINE_S, PEER_TIMEOUT_S
 from ruvera.protocol.deposit import VerifiedDeposit, verify_deposit_shares
 from ruvera.protocol.frames import Deposit
@@ -34,7 +41,11 @@ def compute_max_batch_size(manifest: Manifest) -> int:
 
 
 class DepositHolder:
-    """Attests deposits only after their fsync."""
+    """Attests deposits only after their fsync, and an unexposed fallback only beside a reserve.
+
+    The device of such a fallback may have had a replayed certificate. So the attestations, of which
+    one is honest, are its reserve proof, and need the same recent ledger.
+    """
 
     def __init__(self, context: NodeContext, table: DepositTable, clock: ElectionClock) -> None:
         self._clock = clock
@@ -60,11 +71,26 @@ class DepositHolder:
         if not self._clock.may_attest_ballots():
             return  # At the opening, an honest sender whose clock is ahead repeats its batch.
         self._verify_quota(sender)
+        if self._is_refused(message):
+            return  # The sender repeats its batch, since this ledger may only lag.
         for deposit in message.deposits:
             verify_deposit_shares(context.manifest, deposit)
         job = create_deposits_job(context, [deposit.public for deposit in message.deposits])
         self._verifying.add((sender, message))
-        context.runtime.run_job(job, partial(self._handle_result, sender, message))
+
+        def handle_confirmation(is_confirmed: bool) -> None:
+            if is_confirmed and not self._is_refused(message):
+                context.runtime.run_job(job, partial(self._handle_result, sender, message))
+            else:
+                self._verifying.remove((sender, message))
+
+        if any(is_unexposed_fallback(deposit.public) for deposit in message.deposits):
+            context.replica.confirm_commits(MAX_COMMIT_AGE_S, handle_confirmation)
+        else:
+            handle_confirmation(True)
+
+    def _is_refused(self, message: StoreDeposits) -> bool:
+        return any(is_fallback_refused(self._context, item.public) for item in message.deposits)
 
     def _handle_result(
         self, sender: int, message: StoreDeposits, result: list[VerifiedDeposit] | VerificationError

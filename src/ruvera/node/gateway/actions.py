@@ -50,11 +50,6 @@ class RequestDeposit:
 
 
 @dataclass(slots=True)
-class ProveReserve:
-    """Collect the reserve's proof for the cast's join, and pass it to `handle_reserve_proof`."""
-
-
-@dataclass(slots=True)
 class DeferDeposit:
     """Keep the unverified `deposit` in the backlog."""
 
@@ -98,7 +93,6 @@ Action = (
     | RequestAdoption
     | SetDeadline
     | RequestDeposit
-    | ProveReserve
     | DeferDeposit
     | RecordDeposit
     | SendExclusion

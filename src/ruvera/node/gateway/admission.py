@@ -10,8 +10,10 @@ from ruvera.node.gateway.receipts import are_commits_current
 from ruvera.node.gateway.session import Session
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lifecycle.statements import STATEMENT_TIMEOUT_S
+from ruvera.protocol.deposit import compute_deposit_digest, verify_deposit_copy
 from ruvera.protocol.frames import (
     PROTOCOL_VERSION,
+    Deposit,
     Hello,
     Open,
     Period,
@@ -102,6 +104,18 @@ def authenticate_hello(context: NodeContext, hello: Hello) -> bytes:
     except VerificationError as error:
         _verify_amendments_are_complete(context)
         raise RefusalError(RefusalReason.WRONG_CODE) from error
+
+
+def is_authentic_deposit(context: NodeContext, deposit: Deposit) -> bool:
+    """Return whether the voter's current key vouches for all of `deposit`. No proof is verified."""
+    header, manifest = deposit.public.join.header, context.manifest
+    try:
+        context.verify_header(header, context.electorate.get_public_key(header.voter_index))
+        digest = compute_deposit_digest(manifest.digest, deposit.public)
+        verify_deposit_copy(manifest, deposit, digest)
+    except VerificationError:
+        return False
+    return True
 
 
 def is_replayed_hello(context: NodeContext, hello: Hello) -> bool:

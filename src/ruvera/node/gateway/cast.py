@@ -105,14 +105,14 @@ class Cast(Arrival):
         return is_new and self._dealt_cluster_id == cluster_id
 
     def hold(self) -> list[Action]:
-        """Wait for the end of an outage."""
+        """Wait for the end of an outage. The device may deposit meanwhile."""
         self._set_state(CastState.QUEUED)
         return self._take_actions()
 
     def enqueue(self) -> list[Action]:
         """Wait for capacity. The device may deposit meanwhile."""
         self._set_state(CastState.QUEUED)
-        self.deposit.activate(is_queued=True)
+        self.deposit.activate()
         return self.advance()
 
     def wait_for_set(self) -> list[Action]:
@@ -174,11 +174,6 @@ class Cast(Arrival):
         self.deposit.handle_submission()
         return self.advance()
 
-    def handle_reserve_proof(self, request: frames.DepositRequest) -> list[Action]:
-        """Process the `request` for a fallback, whose proof covers this join."""
-        self.deposit.proven_request = request
-        return self.advance()
-
     def handle_lobby_request(self) -> list[Action]:
         """Process a lobby's request for an exclusive deposit."""
         self.deposit.handle_lobby_request()
@@ -207,7 +202,6 @@ class Cast(Arrival):
             if message.is_roster:
                 self._admission.tickets.reset()
                 return self.advance()
-            self.deposit.handle_cluster_request()
         elif self.state is CastState.CLUSTER and (
             request := relay.build_decline_request(sender, message)
         ):

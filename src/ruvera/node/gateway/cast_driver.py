@@ -1,7 +1,6 @@
 """The gateway's side of its casts: it indexes them after each event, and performs their actions."""
 
 from collections.abc import Callable, Iterable
-from functools import partial
 
 from ruvera.election.entries import SubtotalCommitted, decode_entry
 from ruvera.node.coordinator.supervisor import request_adoption
@@ -15,7 +14,6 @@ from ruvera.node.gateway.cast_state import ADMITTED, CastState
 from ruvera.node.gateway.cast_table import CastTable
 from ruvera.node.gateway.deadlines import Deadlines
 from ruvera.node.gateway.deposit_backlog import DepositBacklog
-from ruvera.node.gateway.reserve_batcher import ReserveBatcher
 from ruvera.node.gateway.session_state import State
 from ruvera.protocol import frames
 from ruvera.protocol.evidence import extract_certificate
@@ -52,9 +50,6 @@ class CastDriver:
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
         self.backlog = DepositBacklog(
             context, environment.clock, self._recorder, is_congested, self._handle_deposit_verdict
-        )
-        self._reserve_batcher = ReserveBatcher(
-            context, environment.placement, self._handle_reserve_proof
         )
         self._recorder.subscribe(self.advance_voters)
 
@@ -109,10 +104,8 @@ class CastDriver:
                 request_adoption(context, action.cluster_id, cast.voter_index)
             case actions.RequestDeposit():
                 self.deposit_request_count += 1
-                cast.session.await_deposit(partial(self.backlog.add_late_deposit, cast.voter_index))
+                cast.session.await_deposit()
                 cast.session.send_frame(encode(action.request))
-            case actions.ProveReserve():
-                self._reserve_batcher.add_cast(cast)
             case actions.DeferDeposit():
                 self.backlog.add_deposit(cast, action.deposit)
             case actions.RecordDeposit():
@@ -123,16 +116,6 @@ class CastDriver:
                 cast.session.redirect(action.delay_s, action.server)
             case actions.Refuse():
                 cast.session.finish(build_refusal(context, action.reason, cast.voter_index))
-
-    def _handle_reserve_proof(self, cast: Cast, request: frames.DepositRequest) -> None:
-        if cast.state is CastState.ENDED:
-            return
-        request_count = self.deposit_request_count
-        self.perform_actions(cast, cast.handle_reserve_proof(request))
-        if cast.state is CastState.QUEUED and self.deposit_request_count > request_count:
-            # The request has made the heartbeats frequent again.
-            now_s = self._context.runtime.get_monotonic_s()
-            cast.session.announce_wait(self._table.queue.estimate_drain_s(now_s))
 
     def _handle_deposit_verdict(self, voter_index: int, is_valid: bool) -> None:
         for cast in list(self._table.by_voter.get(voter_index, ())):

@@ -1,6 +1,5 @@
 """The views of a server that all casts of its gateway share."""
 
-from collections.abc import Sized
 from dataclasses import dataclass
 
 from ruvera.node.context import NodeContext
@@ -21,4 +20,3 @@ class CastEnvironment:
     live_clock: LiveClock
     availability: Availability
     recorder: DepositRecorder
-    unproven_exclusive_casts: Sized

@@ -26,7 +26,7 @@ class DepositState(IntEnum):
     """What the deposit of a cast waits for. It runs beside the queue, ticket or seat."""
 
     INACTIVE = auto()  # the end of the outage for which the cast is queued
-    NONE = auto()  # the time of the request, or a lobby's request
+    NONE = auto()  # the device's timer, or a reason for a request
     REQUESTED = auto()  # the device's Deposit
     RECEIVED = auto()  # its verification, which the backlog may defer
     SUBMITTED = auto()  # the holders and the ledger
@@ -47,13 +47,14 @@ CAST_TRANSITIONS: dict[CastState, set[CastState]] = {
     CastState.ENDED: set(),
 }
 
+# A second Deposit answers a request that has followed or crossed the first.
 # PROVEN follows once the ledger has a deposit of the voter, whichever device or gateway made it.
 DEPOSIT_TRANSITIONS: dict[DepositState, set[DepositState]] = {
     DepositState.INACTIVE: {DepositState.NONE},
-    DepositState.NONE: {DepositState.REQUESTED, DepositState.PROVEN},
+    DepositState.NONE: {DepositState.REQUESTED, DepositState.RECEIVED, DepositState.PROVEN},
     DepositState.REQUESTED: {DepositState.RECEIVED, DepositState.PROVEN},
-    DepositState.RECEIVED: {DepositState.SUBMITTED, DepositState.PROVEN},
-    DepositState.SUBMITTED: {DepositState.PROVEN},
+    DepositState.RECEIVED: {DepositState.RECEIVED, DepositState.SUBMITTED, DepositState.PROVEN},
+    DepositState.SUBMITTED: {DepositState.RECEIVED, DepositState.PROVEN},
     DepositState.PROVEN: set(),
 }
 

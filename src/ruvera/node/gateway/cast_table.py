@@ -31,7 +31,6 @@ class CastTable:
         self.queue = AdmissionQueue()
         self.admitted: dict[bytes, Cast] = {}
         self.deposited: dict[Cast, None] = {}
-        self.unproven_exclusive: set[Cast] = set()
         self._indexed_states: dict[Cast, _IndexedState] = {}
 
     def __len__(self) -> int:
@@ -40,10 +39,6 @@ class CastTable:
     def update_cast(self, cast: Cast) -> CastState:
         """Index `cast` by its current state, and return its state at the previous call."""
         previous, state = self._indexed_states.get(cast, _NOT_INDEXED), cast.state
-        if cast.deposit.is_unproven_exclusive and state is not CastState.ENDED:
-            self.unproven_exclusive.add(cast)
-        else:
-            self.unproven_exclusive.discard(cast)
         if previous == (state, cast.cluster_id):
             return state
         self._indexed_states[cast] = _IndexedState(state, cast.cluster_id)

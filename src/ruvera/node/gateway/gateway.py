@@ -23,6 +23,7 @@ from ruvera.node.gateway.ledger_events import LedgerEvents
 from ruvera.node.gateway.load_control import LoadControl
 from ruvera.node.gateway.peer_events import PeerEvents
 from ruvera.node.gateway.receipts import needs_receipt_barrier
+from ruvera.node.gateway.reserve_certifier import ReserveCertifier
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
@@ -62,19 +63,14 @@ class Gateway:
         self._recorder = recorder
         self._availability = Availability(context)
         self._outbox = DissolveOutbox(context)
-        self._idle = IdleSessions(context, clock, recorder)
         self._casts = casts = CastTable()
+        self._certifier = ReserveCertifier(context, placement, casts)
+        self._idle = IdleSessions(context, clock, recorder, self._certifier.get_certificate)
         self._queue, availability = casts.queue, self._availability
         self._sessions = SessionTable(self._idle, casts)
         self._server_view: object = None
         self._environment = environment = CastEnvironment(
-            context,
-            placement,
-            clock,
-            LiveClock(context),
-            availability,
-            recorder,
-            casts.unproven_exclusive,
+            context, placement, clock, LiveClock(context), availability, recorder
         )
         self._driver = driver = CastDriver(
             environment, casts, evidence, self._is_congested, self._schedule_admissions
@@ -156,6 +152,7 @@ class Gateway:
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
+        self._certifier.start()
         call_periodically(self._runtime, PEER_TIMEOUT_S, self._record_ledger_state)
 
     def open_session(self, connection: Connection) -> Session:
@@ -190,6 +187,11 @@ class Gateway:
                 self._outbox.add_statement(cast.voter_index, frame.cluster_id, data)
             else:
                 self._driver.perform_actions(cast, cast.handle_reply(frame, data))
+
+    def handle_late_deposit(self, deposit: frames.Deposit) -> None:
+        """Hold `deposit` if its voter has signed it. No cast vouches for it."""
+        if admission.is_authentic_deposit(self._context, deposit):
+            self._driver.backlog.add_late_deposit(deposit.public.join.header.voter_index, deposit)
 
     def _is_congested(self) -> bool:
         is_busy = self.load.is_event_loop_busy or self._context.loads.is_busy
@@ -291,7 +293,13 @@ class Gateway:
                     session.redirect,
                 )
                 return
-            self._scheduler.handle_cast(Cast(self._environment, session, hello, join_id))
+            cast = Cast(self._environment, session, hello, join_id)
+            self._certifier.send_certificate(cast)
+            self._scheduler.handle_cast(cast)
+            if (deposit := session.take_early_deposit()) and session.state is State.CASTING:
+                self._driver.perform_actions(cast, cast.handle_deposit(deposit))
+            elif deposit:
+                self.handle_late_deposit(deposit)
         self._scheduler.enforce_session_limit()
 
     def _check_health(self) -> None:

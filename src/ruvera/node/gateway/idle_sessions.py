@@ -1,5 +1,6 @@
 """The sessions of pages that are open before the cast, and the Welcome that each receives."""
 
+from collections.abc import Callable
 from functools import lru_cache
 from itertools import islice
 from typing import NamedTuple
@@ -37,12 +38,17 @@ class IdleSessions:
     """The Open of each session that has sent no Hello yet, oldest first."""
 
     def __init__(
-        self, context: NodeContext, clock: ElectionClock, recorder: DepositRecorder
+        self,
+        context: NodeContext,
+        clock: ElectionClock,
+        recorder: DepositRecorder,
+        get_certificate: Callable[[], bytes],
     ) -> None:
         self.open_frames: dict[Session, frames.Open] = {}
         self._context = context
         self._clock = clock
         self._recorder = recorder
+        self._get_certificate = get_certificate
         self._outdated_sessions: dict[Session, frames.Open] = {}
         self._schedule: _Schedule | None = None
         # The key includes the checkpoint, so that a malicious leader's forged one is not kept.
@@ -120,5 +126,6 @@ class IdleSessions:
             receipt=receipt,
             busy_next_frame_ms=session.announce_load(),
             deposit_entry=None if is_closed else self._recorder.prove_deposit(voter_index),
+            reserve_certificate=self._get_certificate(),
         )
         session.send_frame(encode(welcome))

@@ -3,6 +3,7 @@
 from ruvera.election import deposit_entries, entries
 from ruvera.election.amendments import Amended, AmendmentKind
 from ruvera.election.decision_entries import ElectionCancelled
+from ruvera.election.limits import RESERVE_SIZE
 from ruvera.election.receipt import Receipt
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import admission
@@ -56,6 +57,10 @@ class LedgerEvents:
                 self._advance_cluster(entry.cluster_id)
             case deposit_entries.DepositsRecorded():
                 self._driver.advance_voters(summary.voter_index for summary in entry.deposits)
+            case deposit_entries.DepositVoided() if (
+                self._context.count_usable_reserve() < RESERVE_SIZE
+            ):
+                self._driver.advance_casts(self._casts.by_session.values())
             case deposit_entries.DepositVoided():
                 self._driver.advance_voters([entry.voter_index])
             case deposit_entries.SetOpened() | deposit_entries.PagedSetRestored() if (

@@ -71,9 +71,6 @@ class LoadControl:
 
     def record_lag(self, lag_s: float) -> None:
         """Record how late the driver's timer is, or how long a job has waited for a worker."""
-        # A start and the key generation stall a healthy server too.
-        if self._context.replica.is_ready and self._context.state.election_key is not None:
-            self._context.loads.record_timer_delay(lag_s)
         error_s = min(lag_s, MAX_LAG_SAMPLE_S) - self.event_loop_lag_s
         self.event_loop_lag_s += LAG_SMOOTHING_FACTOR * error_s
 

@@ -1,6 +1,5 @@
 """One device's connection: its state, frame budget, heartbeats and timeouts."""
 
-from collections.abc import Callable
 from math import inf
 from typing import Protocol
 
@@ -18,8 +17,10 @@ from ruvera.serialization import encode
 
 HELLO_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
 # Each frame to the device permits one from it, so a device cannot make a server work unprompted.
+# A Hello also permits its Deposit.
 INITIAL_FRAME_BUDGET = 2
 MAX_HELLO_COUNT = 10
+_AFTER_CAST = (State.EXCLUDED, State.OUTCOME_BARRIER, State.CLOSED)
 
 
 class Connection(Protocol):
@@ -45,6 +46,9 @@ class SessionOwner(Protocol):
     def handle_frame(self, session: "Session", frame: frames.DeviceFrame, data: bytes) -> None:
         """Process a frame that the state of `session` permits."""
 
+    def handle_late_deposit(self, deposit: frames.Deposit) -> None:
+        """Process an unauthenticated `deposit` that has crossed the end of its cast."""
+
     def handle_transition(self, session: "Session", previous_state: State) -> None:
         """Update the indexes after `session` has left `previous_state`."""
 
@@ -68,7 +72,8 @@ class Session:
         self._base_interval_s = heartbeats.DEFAULT_INTERVAL_S
         self._last_progress_s = self._busy_interval_s = 0.0
         self._heartbeat_due_s = self._timeout_s = inf
-        self._on_late_deposit: Callable[[frames.Deposit], None] | None = None
+        self._is_deposit_awaited = False
+        self._early_deposit: frames.Deposit | None = None
         self._expect_hello()
 
     @property
@@ -84,6 +89,8 @@ class Session:
         verify_transition(TRANSITIONS, previous_state, state)
         is_open_page = state in (State.WELCOME_BARRIER, State.IDLE)
         self.state, self.wait_reason = state, WaitReason.IDLE if is_open_page else WaitReason.LOBBY
+        # The next Hello and its Deposit can cross a RetryAfter.
+        self._is_deposit_awaited |= state in (State.IDLE, State.EXCLUDED)
         if state is State.EXCLUDED:
             self._expect_hello()
         elif state is State.CLOSED:
@@ -92,7 +99,7 @@ class Session:
 
     def handle_frame(self, data: bytes) -> None:
         """Process one frame from the device."""
-        if self.state is State.CLOSED and self._on_late_deposit is None:
+        if self.state is State.CLOSED and not self._is_deposit_awaited:
             return
         try:
             frame = self._decode_frame(data)
@@ -101,8 +108,10 @@ class Session:
             self._stop_awaiting_deposit()
             return
         if isinstance(frame, frames.Deposit):
-            if self._on_late_deposit is not None and self.state is not State.CASTING:
-                self._on_late_deposit(frame)
+            if self.state is State.HELLO_BARRIER:
+                self._early_deposit = frame
+            elif self._is_deposit_awaited and self.state in _AFTER_CAST:
+                self._owner.handle_late_deposit(frame)
             self._stop_awaiting_deposit()
         if self.state is State.CLOSED:
             return
@@ -114,7 +123,7 @@ class Session:
 
     def handle_disconnect(self) -> None:
         """Release the session. Later calls do nothing."""
-        self._on_late_deposit = None
+        self._is_deposit_awaited = False
         self.set_state(State.CLOSED)
 
     def handle_deadline(self) -> None:
@@ -144,12 +153,17 @@ class Session:
         )
         self._schedule_deadline()
 
-    def await_deposit(self, on_late_deposit: Callable[[frames.Deposit], None]) -> None:
-        """Pass the next Deposit to `on_late_deposit` if it crosses an Excluded or a RetryAfter.
+    def await_deposit(self) -> None:
+        """Pass on the next Deposit even if it crosses an Excluded or a RetryAfter.
 
         Its member may leave before the device can repeat it.
         """
-        self._on_late_deposit = on_late_deposit
+        self._is_deposit_awaited = True
+
+    def take_early_deposit(self) -> frames.Deposit | None:
+        """Return and forget the Deposit that has arrived during HELLO_BARRIER, if any."""
+        deposit, self._early_deposit = self._early_deposit, None
+        return deposit
 
     def announce_load(self) -> int:
         """Return the `busy_next_frame_ms` of the Welcome that is sent next, and adopt it."""
@@ -179,16 +193,17 @@ class Session:
             return
         self._connection.send(encode(frame))
         self.set_state(State.CLOSED)
-        if self._on_late_deposit is not None and isinstance(frame, frames.RetryAfter):
+        if self._is_deposit_awaited and isinstance(frame, frames.RetryAfter):
+            self._frame_budget += 1
             self._runtime.call_later(DEVICE_TIMEOUT_S, self._stop_awaiting_deposit)
         else:
-            self._on_late_deposit = None
+            self._is_deposit_awaited = False
             self._connection.close()
 
     def _stop_awaiting_deposit(self) -> None:
-        if self._on_late_deposit is not None and self.state is State.CLOSED:
+        if self._is_deposit_awaited and self.state is State.CLOSED:
             self._connection.close()
-        self._on_late_deposit = None
+        self._is_deposit_awaited = False
 
     def _decode_frame(self, data: bytes) -> frames.DeviceFrame:
         self._frame_count += 1
@@ -197,12 +212,15 @@ class Session:
         frame = frames.decode_device_frame(data)
         if isinstance(frame, frames.Open) and self._frame_count > 1:
             raise VerificationError("Open is not the first frame of the connection")
-        if isinstance(frame, frames.Hello) and self.state not in BEFORE_HELLO:
+        if isinstance(frame, frames.Hello) and self.state not in (*BEFORE_HELLO, State.CLOSED):
             raise VerificationError("a second Hello arrived during one attempt")
         return frame
 
     def _handle_first_frame(self, frame: frames.Open | frames.Hello, data: bytes) -> None:
-        self._hello_count += isinstance(frame, frames.Hello)
+        if isinstance(frame, frames.Hello):
+            self._hello_count += 1
+            self._frame_budget += 1
+            self.await_deposit()
         if self._hello_count > MAX_HELLO_COUNT:
             self.redirect()
             return

@@ -9,11 +9,10 @@ from ruvera.node import timing
 from ruvera.node.context import NodeContext
 from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.lobby.messages import RequestExclusiveDeposit, Ticket
+from ruvera.protocol.depositor import EARLIEST_DEPOSIT_S
 
 # A slow device would delay its clustermates, and needs only one round trip for a deposit.
 SLOW_DEVICE_EXTRA_COUNT = 50
-# The gateway of an older cast has requested a deposit itself, or is about to.
-MAX_CAST_AGE_S = 1.5 * timing.PEER_TIMEOUT_S
 # Besides the device's response time, until its deposit is committed.
 REQUEST_TIMEOUT_S = 2 * timing.PEER_TIMEOUT_S
 
@@ -33,7 +32,8 @@ class ExclusiveRequests:
     def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
         """Request a deposit for the new, verified `ticket`, and return whether it did."""
         runtime = self._context.runtime
-        is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= MAX_CAST_AGE_S
+        # The device of an older cast has deposited by its timer, or is about to.
+        is_old = (ticket.waited_ms + ticket.earlier_wait_ms) / 1000 >= EARLIEST_DEPOSIT_S
         if is_old or ticket.is_silent or self._context.state.has_deposit(ticket.voter_index):
             return False
         self.remove_finished_requests()

@@ -14,10 +14,6 @@ RATE_WINDOW_S = 4 * PEER_TIMEOUT_S
 MAX_EVENT_COUNT = 4096
 # At this rate the root fills two rosters within HANDOVER_DELAY_S.
 ROOT_TICKET_RATE = 2 * ROSTER_SIZE / HANDOVER_DELAY_S
-# Twice the planned peak of 40,000 voters a minute.
-EXCESS_CLUSTER_RATE = 80_000 / 60 / ROSTER_SIZE
-# At the planned peak, only the backlog of an outage this long can double the window's average.
-EXCESS_WINDOW_S = 30.0
 
 
 class RateMeter:
@@ -46,7 +42,6 @@ class TrafficMeter:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._clusters = RateMeter(context.runtime)
-        self._sustained_clusters = RateMeter(context.runtime, EXCESS_WINDOW_S)
         self._regional_clusters = {
             server.region: RateMeter(context.runtime) for server in context.manifest.servers
         }
@@ -66,18 +61,10 @@ class TrafficMeter:
         """Return whether more voters arrive than the root lobby needs."""
         return self.get_voter_rate() >= ROOT_TICKET_RATE
 
-    def is_far_above_peak(self) -> bool:
-        """Return whether all regions reach EXCESS_CLUSTER_RATE, now and over EXCESS_WINDOW_S."""
-        return (
-            self._clusters.get_rate() >= EXCESS_CLUSTER_RATE
-            and self._sustained_clusters.get_rate() >= EXCESS_CLUSTER_RATE
-        )
-
     def _record_openings(self, openings: Sequence[ClusterOpened]) -> None:
         context = self._context
         if context.replica.is_ready:
             servers, now_s = context.manifest.servers, context.runtime.get_monotonic_s()
             for entry in openings:
                 self._clusters.record_event(now_s)
-                self._sustained_clusters.record_event(now_s)
                 self._regional_clusters[servers[entry.coordinator].region].record_event(now_s)
