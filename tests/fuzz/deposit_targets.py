@@ -31,14 +31,13 @@ from ruvera.protocol.join import prepare_join, verify_sealed_ballots
 from ruvera.protocol.reserve_proof import (
     JOIN_KEY_SIZE,
     compute_reserve_digest,
-    pack_join_keys,
     verify_reserve_proof,
 )
 from ruvera.serialization import Decoder, encode
 from tests.fuzz.mutation import mutate_input
 from tests.simulation.harness.election import SimulatedElection
 from tests.support.clusters import (
-    create_fallback_request,
+    create_certificate,
     create_open_ledger,
     create_welcome,
     start_voters,
@@ -142,23 +141,29 @@ def fuzz_set_evidence(rng: Random) -> Iterator[None]:
 
 
 def fuzz_deposit_frames(rng: Random) -> Iterator[None]:
-    """Give a device mutated requests and proofs. Only a valid reserve proof yields a fallback."""
+    """Give a device mutated requests and proofs. Only a valid certificate yields a fallback."""
     ledger = create_open_ledger(7, SMALL_ROLL_SIZE + 1, fault_limit=1, trustee_count=4)
     (voter,) = start_voters(ledger, [0])
-    request, first_state = create_fallback_request(voter), voter.state
-    entry = record_test_deposits(ledger, voter.deliver_frame(request))
+    certificate, first_state = create_certificate(ledger.election), voter.state
+    request, device = frames.DepositRequest(False), voter.load_device()
+    device.handle_frame(encode(certificate))
+    entry = record_test_deposits(ledger, voter.apply_step(device.handle_frame(encode(request))))
     welcome = replace(create_welcome(ledger, 0), deposit_entry=entry)
     states = first_state, voter.state
     while True:
         voter.state, frame = rng.choice(states), rng.choice([frames.Deposited(entry), welcome])
         with suppress(VerificationError):
             voter.load_device().handle_frame(mutate_input(encode(frame), rng))
-        voter.state, data, reply = first_state, mutate_input(encode(request), rng), None
+        voter.state, data, reply = first_state, mutate_input(encode(certificate), rng), None
+        device = voter.load_device()
         with suppress(VerificationError):
-            reply = voter.apply_step(voter.load_device().handle_frame(data))
+            device.handle_frame(data)
+        with suppress(VerificationError):
+            reply = voter.apply_step(device.handle_frame(mutate_input(encode(request), rng)))
+        reply = reply or voter.apply_step(device.handle_frame(encode(request)))
         if isinstance(reply, frames.Deposit) and not reply.public.is_exclusive:
-            proof = frames.decode_server_frame(data).reserve_proof
-            verify_reserve_proof(ledger.manifest, pack_join_keys([voter.join.header]), proof)
+            proof = frames.decode_server_frame(data).certificate
+            verify_reserve_proof(ledger.manifest, b"", proof)
         yield
 
 

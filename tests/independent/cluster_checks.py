@@ -75,7 +75,10 @@ def check_peer_sums(history, record):
 
 
 def check_reserve_proofs(history, record):
-    """A device deals or makes a fallback only after f + 1 servers have signed its join."""
+    """A device deals only after f + 1 servers have signed its join.
+
+    Before that, it makes a fallback only after they have signed the certificate.
+    """
 
     @cache
     def list_proven_joins(proof, join_keys):
@@ -86,24 +89,33 @@ def check_reserve_proofs(history, record):
             return set()
         return set(PACKED_JOIN_KEY.iter_unpack(join_keys))
 
+    @cache
+    def is_certificate(proof):
+        if len(proof) % PACKED_SIGNATURE.size:
+            return False
+        signatures = PACKED_SIGNATURE.iter_unpack(proof)
+        return record.count_signers(signatures, "reserve", b"") > record.fault_limit
+
     for (voter_index, _), frames in group_frames_by_device(history).items():
-        join, proven_joins, has_seat = None, set(), False
+        join, proven_joins, has_seat, is_certified = None, set(), False, False
         for frame in frames:
             if frame.tag == "hello":
                 join = (voter_index, frame.sample)
-            elif frame.tag in ("roster", "deposit_request"):
+            elif frame.tag in ("welcome", "reserve_certified"):
+                is_certified |= is_certificate(frame.reserve_proof)
+            elif frame.tag == "roster":
                 joins = list_proven_joins(frame.reserve_proof, frame.join_keys)
                 proven_joins |= joins
-                has_seat |= frame.tag == "roster" and join in joins
+                has_seat |= join in joins
             elif frame.tag == "deal" and join not in proven_joins:
                 yield f"voter {voter_index} dealt without a reserve proof of its join"
             elif (
                 frame.tag == "deposit"
                 and not frame.is_exclusive
                 and not has_seat  # Such a device makes its fallback from a new join.
-                and (voter_index, frame.sample) not in proven_joins
+                and not is_certified
             ):
-                yield f"voter {voter_index} made a fallback without a reserve proof of its join"
+                yield f"voter {voter_index} made a fallback without a reserve certificate"
 
 
 def check_share_storage(history, _record):

@@ -9,7 +9,7 @@ class Frame(Struct):
     """A device's frame. `positions` is a certificate's set, or the voter's own in a roster.
 
     `sample` is the join key of a hello or a deposit, a confirm's signature, or 16 bytes of a deal's
-    encrypted shares. `reserve_proof` and `join_keys` are those of a roster or a deposit request.
+    encrypted shares. `reserve_proof` and `join_keys` are those of a roster or a certificate.
     `entry` is the proven entry of a `deposited`.
     """
 

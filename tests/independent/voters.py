@@ -73,8 +73,10 @@ class RecordingConnection:
             elif isinstance(frame, frames.Deposit):
                 record.is_exclusive = frame.public.is_exclusive
                 record.sample = frame.public.join.header.signing_key
-            elif isinstance(frame, frames.DepositRequest):
-                record.reserve_proof, record.join_keys = frame.reserve_proof, frame.join_keys
+            elif isinstance(frame, frames.Welcome):
+                record.reserve_proof = frame.reserve_certificate
+            elif isinstance(frame, frames.ReserveCertified):
+                record.reserve_proof = frame.certificate
             elif isinstance(frame, frames.Deposited):
                 record.entry = msgpack.decode(msgpack.encode(frame.entry))
             elif isinstance(frame, frames.Confirm):

@@ -48,13 +48,19 @@ class RequestRouter(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._request += data
-        if exceeds_request_limit(self._request):
+        header, terminator, _ = self._request.partition(HEADER_TERMINATOR)
+        is_device = (
+            bool(terminator)
+            and header.startswith(_VOTE_REQUEST_PREFIXES)
+            and not exceeds_request_limit(header + terminator)
+            and is_parsable_request(header)
+        )
+        # A device's deposit may follow its request at once. The session limits the frames.
+        if not is_device and exceeds_request_limit(self._request):
             self._transport.abort()
         elif HEADER_TERMINATOR not in self._request.lstrip(b"\r\n"):
             return
-        elif self._request.startswith(_VOTE_REQUEST_PREFIXES) and is_parsable_request(
-            self._request.partition(HEADER_TERMINATOR)[0]
-        ):
+        elif is_device:
             device_protocol = self._create_device_protocol()
             self._attach_protocol(device_protocol)
             try:
