@@ -14,6 +14,7 @@ from msgspec import structs
 
 from ruvera.consensus.messages import Submit
 from ruvera.election import entries
+from ruvera.node.gateway.reserve_certifier import ReserveCertifier
 from ruvera.node.reserve_prover import ReserveProver
 from ruvera.protocol import frames
 from ruvera.serialization import Record
@@ -40,6 +41,7 @@ def count_set(election):
     # Without a proof of the reserve, a device deposits exclusively.
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(ReserveProver, "_may_sign", lambda *_: False)
+        patch.setattr(ReserveCertifier, "get_certificate", lambda _: b"")
         for voter in range(300, 312):
             election.add_devices(1, voter_index=voter, rtt_ms=10)
         election.world.run_for(5)

@@ -21,6 +21,7 @@ _CONTROL_TAGS = frozenset(
         "retry_after",
         "open",
         "welcome",
+        "reserve_certified",
         "decline_request",
     }
 )

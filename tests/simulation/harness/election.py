@@ -296,7 +296,8 @@ class SimulatedElection(AbstractContextManager["SimulatedElection"]):
         device.wall_clock = lambda: self.manifest.opens_at_s
         device.gateway_name = self.manifest.servers[gateway].name
         device.cast(0)
-        return decode_device_frame(device.build_hello(response_time_ms))
+        hello = decode_device_frame(device.build_hello(response_time_ms))
+        return structs.replace(hello, needs_reserve_certificate=False)
 
     def add_devices(
         self,

@@ -13,7 +13,6 @@ from ruvera.election.entries import Entry, Rejection, SubtotalCommitted, Verdict
 from ruvera.election.manifest import Manifest
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt
 from ruvera.ledger.rules import clusters
-from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.gateway.ledger_events import LedgerEvents
 from ruvera.protocol import frames
 from ruvera.protocol.device import Device
@@ -90,7 +89,7 @@ def confirm_two_sets() -> Patch:
 
 @contextmanager
 def omit_freshness_rule() -> Iterator[None]:
-    """Let a device forget its sum, and so deposit as exclusive on any gateway's request."""
+    """Let a device forget its sum, and so deposit as exclusive without a reserve certificate."""
 
     def start_attempt(original: Callable, device: Device) -> None:
         device._state.exposure_count = 0
@@ -98,8 +97,8 @@ def omit_freshness_rule() -> Iterator[None]:
 
     with (
         _wrap_function(Device, "_start_attempt", start_attempt),
-        patch.object(CastDeposit, "_is_exclusive_due", lambda *_: True),
-        patch("ruvera.node.gateway.cast_deposit.REQUEST_DELAY_S", 10),
+        patch("ruvera.node.gateway.gateway.ReserveCertifier.get_certificate", lambda _: b""),
+        patch("ruvera.protocol.depositor.EARLIEST_DEPOSIT_S", 10),
     ):
         yield
 
