@@ -3,10 +3,12 @@
 from contextlib import nullcontext
 
 import pytest
+from msgspec.structs import replace
 
 from ruvera.node.lifecycle.ticker import RESERVED_GRACE_S
 from ruvera.node.timing import CAST_DEADLINE_S
 from ruvera.protocol import frames
+from ruvera.protocol.reserve_proof import verify_reserve_proof
 from ruvera.runtime import call_periodically
 from tests.simulation.harness.election import RESERVE_SIZE
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
@@ -152,11 +154,11 @@ def test_saturated_servers_move_no_cast_for_a_small_lead(
     assert any(device.is_redirected for device in devices) == has_moves
 
 
-def test_busy_gateway_requests_the_deposit_as_it_queues_a_cast(election, monkeypatch):
+def test_busy_gateway_sends_the_certificate_as_it_queues_a_cast(election, monkeypatch):
     set_loads(election, {0: 1.0})
     limit_capacity(election, monkeypatch, voters_per_s=0)
-    device = RawDevice(election, 0, election.create_hello(100))
-    election.world.run_for(0.3)  # The reserve's proof takes one round trip between servers.
-    expected_types = [frames.Waiting, frames.DepositRequest, frames.Waiting]
-    assert [type(frame) for frame in device.received] == expected_types
-    assert device.received[1].reserve_proof
+    election.world.run_for(0.3)  # The reserve has just been filled.
+    hello = replace(election.create_hello(100), needs_reserve_certificate=True)
+    device = RawDevice(election, 0, hello)
+    assert [type(frame) for frame in device.received] == [frames.ReserveCertified, frames.Waiting]
+    verify_reserve_proof(election.manifest, b"", device.received[0].certificate)

@@ -1,6 +1,5 @@
-"""A gateway requests every deposit after 2 s, but records fallbacks only with spare capacity."""
+"""A device deposits after 2 s, but its gateway records fallbacks only with spare capacity."""
 
-from collections import defaultdict
 from unittest.mock import Mock
 
 import pytest
@@ -9,17 +8,16 @@ from ruvera.election.deposit_entries import DepositsRecorded
 from ruvera.election.limits import compute_max_deposits_per_kind
 from ruvera.node.coordinator.messages import ForwardReply
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
-from ruvera.node.deposits.recorder import MAX_BATCH_COUNT, MAX_OPEN_BATCH_COUNT
+from ruvera.node.deposits.recorder import MAX_OPEN_BATCH_COUNT
 from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.lobby import traffic
 from ruvera.node.lobby.messages import SubmitTickets
-from ruvera.node.lobby.placement import Placement
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import finish_election, wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, limit_capacity, restrict_gateways
 from tests.simulation.harness.loads import set_loads
-from tests.simulation.harness.observers import list_entries, record_messages
+from tests.simulation.harness.observers import list_entries, record_frames, record_messages
 from tests.support.deposit_ballots import create_test_deposit
 
 RESERVE_SIZE = 12
@@ -47,7 +45,7 @@ def count_recorded_fallbacks(election):
 
 
 def send_fallbacks(election, voter_indexes):
-    """Connect devices that get no seat to one gateway, answer its requests, and return them."""
+    """Connect devices that get no seat to one gateway, send their fallbacks, and return them."""
     record_messages(election, SubmitTickets, should_drop=lambda _: True)
     key = election.fetch_election_key()
     devices = {
@@ -55,8 +53,7 @@ def send_fallbacks(election, voter_indexes):
     }
     election.world.run_for(2.2)
     for voter, device in devices.items():
-        requests = [item for item in device.received if isinstance(item, frames.DepositRequest)]
-        assert [item.is_exclusive for item in requests] == [False]
+        assert not any(isinstance(item, frames.DepositRequest) for item in device.received)
         deposit = create_test_deposit(election.configuration, key, voter, is_exclusive=False)
         election.deposits.check_frame(Mock(state_store=device), deposit)
         device.send_frame(deposit)
@@ -64,87 +61,37 @@ def send_fallbacks(election, voter_indexes):
 
 
 @pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(
-    ("is_surging", "rtt_ms", "expected_frames"),
-    [
-        (True, 550, [frames.Certificate, frames.DepositRequest]),
-        (False, 550, [frames.Certificate]),
-        (True, 70, [frames.Certificate]),
-    ],
-)
-def test_request_that_is_nearly_due_in_a_surge_is_sent_with_the_certificate(
-    election, monkeypatch, is_surging, rtt_ms, expected_frames
-):
-    monkeypatch.setattr(Placement, "is_surging", lambda _: is_surging)
-    batches = defaultdict(list)
-
-    def record_frame(socket, frame):
-        if isinstance(frame, frames.Certificate | frames.DepositRequest):
-            batches[socket, election.world.now_s].append(type(frame))
-
-    election.frame_observers.append(record_frame)
-    wait_for_receipts(election, election.add_devices(20, rtt_ms=rtt_ms, reading_s=5), 15)
-    assert [item for item in batches.values() if frames.Certificate in item] == [
-        expected_frames
-    ] * 20
-
-
-def count_deposit_requests(election):
-    return sum(node.gateway.deposit_request_count for node in election.list_honest_nodes())
-
-
-@pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(
-    ("window_cluster_count", "close_s", "expected_count"), [(1, 600, 0), (2, 600, 20), (1, 5, 20)]
-)
-def test_member_of_a_cluster_gets_no_request_only_in_sustained_excess_traffic(
-    election, monkeypatch, window_cluster_count, close_s, expected_count
-):
-    rate = window_cluster_count / traffic.EXCESS_WINDOW_S
-    monkeypatch.setattr(traffic, "EXCESS_CLUSTER_RATE", rate)
-    devices = election.add_devices(20, rtt_ms=550, reading_s=5)
-    election.schedule_close(close_s + 5)
-    previous_count = count_deposit_requests(election)
-    wait_for_receipts(election, devices, 15)
-    assert count_deposit_requests(election) - previous_count == expected_count
-
-
-@pytest.mark.usefixtures("full_reserve")
-def test_member_of_a_stalled_cluster_deposits_after_six_seconds_in_excess_traffic(
+def test_member_of_a_stalled_cluster_deposits_after_two_seconds_in_excess_traffic(
     election, monkeypatch
 ):
-    monkeypatch.setattr(traffic, "EXCESS_CLUSTER_RATE", 0)
+    """L14: above 80,000 casts a minute, it was 6 s."""
+    monkeypatch.setattr(traffic.RateMeter, "get_rate", lambda _: 100.0)
     record_messages(
         election,
         ForwardReply,
         should_drop=lambda item: isinstance(frames.decode_device_frame(item.frame), frames.Release),
     )
-    previous_count = count_deposit_requests(election)
-    election.add_devices(20, rtt_ms=40.0)
-    for duration_s, expected_count in [(5.5, 0), (1.5, 20)]:
-        election.world.run_for(duration_s)
-        assert count_deposit_requests(election) - previous_count == expected_count
+    deposits = record_frames(election, frames.Deposit)
+    with restrict_gateways(election, [1]):
+        election.add_devices(40, rtt_ms=40.0)
+        for duration_s, expected_count in [(1.9, 0), (0.4, 40)]:
+            election.world.run_for(duration_s)
+            assert len(deposits) == expected_count
+    assert all(item.public.join.header.exposure_count for item in deposits)
 
 
-def test_gateway_requests_all_deposits_after_two_seconds(election):
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_all_devices_deposit_exclusively_after_two_seconds_without_a_reserve(election, is_stalled):
     record_messages(election, SubmitTickets, should_drop=lambda _: True)
-    devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
-    for duration_s, expected in [(1.9, []), (0.3, [True] * RESERVE_SIZE + [False] * 12)]:
-        election.world.run_for(duration_s)
-        received = (frame for device in devices for frame in device.received)
-        requests = (frame for frame in received if isinstance(frame, frames.DepositRequest))
-        assert [request.is_exclusive for request in requests] == expected
-
-
-def test_stalled_gateway_requests_no_early_deposit_before_the_reserves_proof(election):
-    record_messages(election, SubmitTickets, should_drop=lambda _: True)
-    set_loads(election, {1: 0.9})
-    election.world.hosts[1].program.gateway.load.record_lag(2.0)
-    devices = [RawDevice(election, 1, election.create_hello(voter)) for voter in range(24)]
-    for duration_s, expected_count in [(1.5, 0), (1, 24)]:
-        election.world.run_for(duration_s)
-        received = (frame for device in devices for frame in device.received)
-        assert sum(isinstance(frame, frames.DepositRequest) for frame in received) == expected_count
+    if is_stalled:
+        set_loads(election, {1: 0.9})
+        election.world.hosts[1].program.gateway.load.record_lag(2.0)
+    deposits = record_frames(election, frames.Deposit)
+    with restrict_gateways(election, [1]):
+        election.add_devices(24, region=election.world.hosts[1].region, rtt_ms=20.0)
+        for duration_s, expected in [(1.9, []), (0.3, [True] * 24)]:
+            election.world.run_for(duration_s)
+            assert [deposit.public.is_exclusive for deposit in deposits] == expected
 
 
 @pytest.mark.usefixtures("full_reserve")
@@ -167,9 +114,10 @@ def test_fallbacks_of_two_clusters_are_recorded_at_once_in_light_traffic(electio
 @pytest.mark.usefixtures("full_reserve")
 def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(election):
     set_event_loop_lag(election, 0.05)
+    deposits = record_frames(election, frames.Deposit)
     devices = election.add_devices(40, rtt_ms=600.0)
     election.wait_for_devices(devices)
-    assert sum(node.gateway.deposit_request_count for node in election.list_honest_nodes()) >= 52
+    assert len(deposits) >= len(devices)
     set_event_loop_lag(election, 0.0)
     election.world.run_for(5)
     assert all(election.get_state().get_receipt_index(item.row.voter_index) for item in devices)
@@ -186,9 +134,10 @@ UNBOUNDED_FALLBACK_SHARE = pytest.mark.xfail(
 def test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count(election, cpu_share):
     """Servers on a contended host report a load just below BUSY_LOAD, and every cast is slow."""
     set_loads(election, dict.fromkeys(range(len(election.world.hosts)), cpu_share))
+    deposits = record_frames(election, frames.Deposit)
     devices = election.add_devices(60, rtt_ms=600.0)
     wait_for_receipts(election, devices, 30)
-    assert count_deposit_requests(election) >= RESERVE_SIZE + len(devices)
+    assert len(deposits) >= len(devices)
     if (recorded_count := count_recorded_fallbacks(election)) > len(devices) / 2:
         pytest.fail(f"{recorded_count} fallbacks were recorded for {len(devices)} casts")
 
@@ -294,7 +243,7 @@ def test_final_deposits_beyond_the_recorders_queue_are_all_recorded(election, mo
     node = election.world.hosts[1].program
     monkeypatch.setattr(node.deposits.recorder, "_max_batch_size", 1)
     set_event_loop_lag(election, 0.05)
-    voter_indexes = range(100, 105 + MAX_BATCH_COUNT)
+    voter_indexes = range(100, 145)
     for device in send_fallbacks(election, voter_indexes):
         device.answers_heartbeats = False
     election.world.run_for(30)

@@ -1,5 +1,7 @@
 """A running gateway records every deposit that it has received (K706, K707)."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -24,6 +26,7 @@ from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import record_frames, record_messages
 from tests.simulation.harness.outages import end_outage, start_outage
 from tests.simulation.harness.scenarios import submit_amendment
+from tests.support.deposit_ballots import create_test_deposit
 
 
 @pytest.mark.parametrize("has_attestations", [False, True])
@@ -165,7 +168,7 @@ def test_cast_just_before_the_closing_time_deposits_within_a_short_grace(electio
     assert_all_counted(election, devices)
 
 
-def test_cast_that_an_outage_has_held_gets_a_request_while_it_stays_queued(election, monkeypatch):
+def test_cast_that_an_outage_has_held_deposits_while_it_stays_queued(election, monkeypatch):
     limit_capacity(election, monkeypatch, voters_per_s=0)
     gateway = election.world.hosts[1].program.gateway
     monkeypatch.setattr(gateway._scheduler._balancer, "query_peer", lambda: None)
@@ -174,8 +177,14 @@ def test_cast_that_an_outage_has_held_gets_a_request_while_it_stays_queued(elect
     hellos = (replace(election.create_hello(x), earlier_wait_ms=60_000) for x in range(25))
     devices = [RawDevice(election, 1, hello) for hello in hellos]
     held_devices = [device for device in devices if not device.is_redirected]
+    held_voters = [voter for voter, device in enumerate(devices) if device in held_devices]
+    key = election.fetch_election_key()
+    for voter in held_voters:
+        deposit = create_test_deposit(election.configuration, key, voter)
+        election.deposits.check_frame(Mock(state_store=devices[voter]), deposit)
+        devices[voter].send_frame(deposit)
     end_outage(election)
     election.world.run_for(8)
     assert gateway.queued_count == len(held_devices) > 0
     for device in held_devices:
-        assert any(isinstance(frame, frames.DepositRequest) for frame in device.received)
+        assert any(isinstance(frame, frames.Deposited) for frame in device.received)

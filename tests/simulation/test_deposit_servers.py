@@ -77,7 +77,7 @@ def list_frames(device, frame_type):
 def test_an_unnoticed_loss_of_a_region_costs_a_deposit_no_timeout(election, lost_region):
     world, gateway = election.world, election.world.hosts[0]
     device = RawDevice(election, 0, election.create_hello(0, gateway=0))
-    world.run_until(lambda: list_frames(device, frames.DepositRequest), 3, 0.01)
+    world.run_for(0.3)
     lost_servers = [host.index for host in world.hosts if host.region == lost_region]
     assert gateway.index not in lost_servers
     world.message_filters.append(
@@ -123,7 +123,6 @@ def test_a_holder_refuses_a_changed_share_and_too_many_unrecorded_deposits(elect
 
 def test_a_gateway_refuses_the_deposit_of_another_voter(election):
     device = RawDevice(election, 1, election.create_hello(0))
-    election.world.run_until(lambda: list_frames(device, frames.DepositRequest), 3)
     device.send_frame(create_deposit(election, 1))
     election.world.run_for(1)
     assert device.received[-1].reason is frames.RefusalReason.INVALID_BALLOT

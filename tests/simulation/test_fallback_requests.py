@@ -1,4 +1,4 @@
-"""One malicious gateway requests a fallback wherever an exclusive deposit is due."""
+"""One malicious gateway solicits a fallback wherever an exclusive deposit is due."""
 
 from collections import Counter
 
@@ -9,13 +9,18 @@ from ruvera.consensus.authentication import sign_append
 from ruvera.consensus.context import MAX_CONTACT_GAP_S
 from ruvera.consensus.messages import Append
 from ruvera.election.limits import RESERVE_SIZE
+from ruvera.node.deposits import holder, recorder
+from ruvera.node.deposits.verification import is_fallback_refused
+from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.node.routing import Envelope
+from ruvera.protocol.frames import Deposit
 from ruvera.protocol.reserve_proof import pack_join_keys, verify_reserve_proof
 from tests.simulation.harness import election as election_module
 from tests.simulation.harness.final_checks import wait_for_receipts
-from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.observers import record_frames, record_messages
 from tests.simulation.harness.recovery_steps import (
     add_depositors,
     create_snapshots,
@@ -41,6 +46,20 @@ def corrupt_gateway(election, monkeypatch):
     return host
 
 
+def replay_certificate(host, monkeypatch):
+    """Let `host` keep sending its certificate, and send and attest every fallback."""
+    certifier = host.program.gateway._certifier
+    monkeypatch.setattr(certifier, "_has_reserve", lambda: True)
+    for module in deposit_backlog, recorder, holder:
+        monkeypatch.setattr(
+            module,
+            "is_fallback_refused",
+            lambda context, public: (
+                context is not host.program.context and is_fallback_refused(context, public)
+            ),
+        )
+
+
 @pytest.mark.parametrize("roll_size", [21, 40])
 def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypatch, roll_size):
     create_configuration = election_module._create_configuration.__wrapped__
@@ -50,9 +69,12 @@ def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypat
         election.wait_until_open()
         election.schedule_close(600)
         host = corrupt_gateway(election, monkeypatch)
+        records = []
+        election.frame_observers.append(lambda socket, frame: records.append((socket.host, frame)))
         for index in range(VOTER_COUNT):
             election.wait_for_devices(election.add_leaving_devices(1, region=1 + index % 2))
-        assert host.program.gateway.deposit_request_count > VOTER_COUNT - 10
+        depositing_hosts = [host for host, frame in records if isinstance(frame, Deposit)]
+        assert depositing_hosts.count(host) > VOTER_COUNT - 10
         assert all(device.deposit_s for device in election.devices)
         election.schedule_close()
         election.wait_until(lambda: election.get_state().closed_index, 120, "close")
@@ -90,6 +112,27 @@ def test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_res
     with StandingElection(0, 5) as election:
         election.wait_until_open()
         assert vote_after_a_spent_reserve(election, monkeypatch, 9) == {"counted": 21}
+
+
+def test_replayed_certificate_yields_no_proof_without_a_reserve(standing_election, monkeypatch):
+    """The members stay until they have a proof, which takes another gateway and an upgrade."""
+    election = standing_election
+    for trustee in election.trustees:
+        trustee.crash()
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE))
+    delete_reserve(election)
+    election.schedule_close(600)
+    replay_certificate(corrupt_gateway(election, monkeypatch), monkeypatch)
+    deposits = record_frames(election, Deposit)
+    with restrict_gateways(election, [x.index for x in election.world.hosts if x.region == 1]):
+        devices = election.add_devices(VOTER_COUNT, region=1, rtt_ms=70.0)
+        election.world.run_for(15)
+    assert [deposit.public.is_exclusive for deposit in deposits] == [False] * VOTER_COUNT
+    assert not election.get_state().deposits.pending and not any(x.deposit_s for x in devices)
+    election.wait_until(lambda: all(device.deposit_s for device in devices), 60, "proofs")
+    election.schedule_close()
+    election.wait_until(lambda: election.get_state().counts, 120, "result")
+    assert election.get_state().ballot_count == VOTER_COUNT
 
 
 def collect_proofs(election, voter_index=1000):
@@ -137,6 +180,7 @@ def test_servers_sign_without_a_reserve_for_a_voter_who_has_deposited(standing_e
 
 
 def test_server_without_a_recent_ledger_does_not_sign(election):
+    election.world.run_for(1)  # The servers collect their certificates.
     statements = record_messages(election, ReserveStatement)
     for index in range(2, 5):
         election.crash_server(index)

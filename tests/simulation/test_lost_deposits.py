@@ -178,9 +178,7 @@ def test_later_members_replace_a_reserve_whose_shares_are_lost(
     assert state.deposits.list_uncounted() == [(x, UncountedReason.UNUSABLE) for x in range(12)]
 
 
-def test_gateway_requests_exclusive_deposits_for_a_lost_reserve_in_heavy_traffic(
-    election, monkeypatch
-):
+def test_device_deposits_exclusively_for_a_lost_reserve_in_heavy_traffic(election, monkeypatch):
     add_depositors(election, 12)
     election.world.run_for(10)
     recover_without_deposits(election)
@@ -190,8 +188,8 @@ def test_gateway_requests_exclusive_deposits_for_a_lost_reserve_in_heavy_traffic
     sent_frames = []
     election.frame_observers.append(lambda _, frame: sent_frames.append(frame))
     add_depositors(election, 1)
-    requests = [frame for frame in sent_frames if isinstance(frame, frames.DepositRequest)]
-    assert [request.is_exclusive for request in requests] == [True]
+    deposits = [frame for frame in sent_frames if isinstance(frame, frames.Deposit)]
+    assert [deposit.public.is_exclusive for deposit in deposits] == [True]
 
 
 def test_server_refuses_an_uploaded_deposit_with_a_false_share(election):

@@ -1,20 +1,20 @@
-"""K620: a gateway with a lagging event loop must request a deposit before the member leaves."""
+"""K620: a gateway with a lagging event loop must get a deposit before the member leaves."""
 
 import pytest
 
 from ruvera.node.gateway.queue_balancer import QueueWaitReply
 from ruvera.node.reserve_prover import ReserveStatement
 from ruvera.protocol import frames
-from tests.simulation.harness.gateways import RawDevice, limit_capacity
-from tests.simulation.harness.observers import record_messages
+from tests.simulation.harness.final_checks import finish_election
+from tests.simulation.harness.gateways import limit_capacity
+from tests.simulation.harness.observers import record_frames, record_messages
 
 RESERVE_SIZE = 12
 CAST_COUNT = 20
 STAY_S = 3.0
-POLL_INTERVAL_S = 0.1
 # The casts begin this long after the lag, so that it applies to all periodic messages.
 SETTLING_TIME_S = 3.0
-# The Hello and the request's timer each incur this lag, besides REQUEST_DELAY_S of 2 s.
+# The Hello and a gateway's timer of 2 s would each incur this lag.
 EVENT_LOOP_LAG_S = 0.55
 
 
@@ -30,36 +30,15 @@ def delay_callbacks(election, monkeypatch, server_index):
     host.program.gateway.load.record_lag(EVENT_LOOP_LAG_S)
 
 
-def count_requests(devices):
-    return sum(isinstance(frame, frames.DepositRequest) for x in devices for frame in x.received)
-
-
-def mark_expected_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=f"K620: {reason}")
-
-
 @pytest.mark.parametrize(
     ("has_reserve", "are_signers_late"),
-    [
-        pytest.param(True, False, id="control"),
-        pytest.param(
-            False,
-            False,
-            id="no_reserve",
-            marks=mark_expected_failure("an early request needs a reserve"),
-        ),
-        pytest.param(
-            True,
-            True,
-            id="late_signers",
-            marks=mark_expected_failure("the timeout of the reserve's proof ignores the lag"),
-        ),
-    ],
+    [(True, False), (False, False), (True, True)],
+    ids=["control", "no_reserve", "late_signers"],
 )
-def test_lagging_gateway_requests_deposits_before_queued_members_leave(
+def test_members_who_leave_the_queue_of_a_lagging_gateway_are_counted(
     standing_election, monkeypatch, has_reserve, are_signers_late
 ):
-    """Each expected failure differs from the control in one parameter."""
+    """Each case differs from the control in one parameter."""
     election = standing_election
     election.schedule_close(600)
     if has_reserve:
@@ -73,14 +52,12 @@ def test_lagging_gateway_requests_deposits_before_queued_members_leave(
     record_messages(election, QueueWaitReply, should_drop=lambda _: True)
     delay_callbacks(election, monkeypatch, server_index)
     election.world.run_for(SETTLING_TIME_S)
-    hellos = [election.create_hello(voter) for voter in range(100, 100 + CAST_COUNT)]
-    devices = [RawDevice(election, server_index, hello) for hello in hellos]
-    for _ in range(round(STAY_S / POLL_INTERVAL_S)):
-        election.world.run_for(POLL_INTERVAL_S)
-        assert node.context.is_voting_live and node.context.loads.has_stalls
-    assert node.gateway.queued_count == CAST_COUNT
-    timely_count = count_requests(devices)
-    election.world.run_for(1)
-    assert count_requests(devices) == CAST_COUNT
-    if timely_count < CAST_COUNT:
-        pytest.fail(f"{timely_count} of {CAST_COUNT} devices had a request after {STAY_S} s")
+    deposits = record_frames(election, frames.Deposit)
+    connect_server, server = election._connect_server, election.manifest.servers[server_index]
+    monkeypatch.setattr(election, "_connect_server", lambda _: connect_server(server))
+    election.add_devices(CAST_COUNT, rtt_ms=70.0, leave_after_s=STAY_S)
+    election.world.run_for(STAY_S)
+    assert node.context.is_voting_live and node.gateway.queued_count == CAST_COUNT
+    assert len({deposit.public.join.header.voter_index for deposit in deposits}) == CAST_COUNT
+    assert not finish_election(election)
+    assert election.get_state().ballot_count == has_reserve * RESERVE_SIZE + CAST_COUNT

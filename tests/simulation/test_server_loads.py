@@ -13,7 +13,7 @@ from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
 from ruvera.node.liveness import Ping, Pong
 from ruvera.node.probes import RegionReply
 from ruvera.node.server_loads import IDLE_LOAD, MIN_REPORT_INTERVAL_S, LoadReport
-from ruvera.protocol import frames
+from ruvera.protocol import depositor, frames
 from ruvera.runtime import call_periodically
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, create_open, restrict_gateways
@@ -99,28 +99,14 @@ def test_gateway_without_lag_admits_fewer_casts_if_all_are_saturated(
     assert get_node(election, 0).gateway.load.limit.admits_voter(MIN_LIMIT) != is_reduced
 
 
-@pytest.mark.parametrize(
-    ("stalled_servers", "expected_count"), [((), 0), ((1, 2), 0), ((0,), 1), ((1, 2, 3), 1)]
-)
-def test_deposit_is_requested_at_once_for_30_s_after_stalls(
-    election, stalled_servers, expected_count
-):
-    set_loads(election, dict.fromkeys(ALL_SERVERS, 0.1))
-    for server in stalled_servers:
-        get_node(election, server).gateway.load.record_lag(2.0)
-    for voter, delay_s, count in [(0, 3, expected_count), (1, 35, 0)]:
-        election.world.run_for(delay_s)
-        device = RawDevice(election, 0, election.create_hello(voter))
-        election.world.run_for(0.1)
-        assert sum(isinstance(item, frames.DepositRequest) for item in device.received) == count
-        device.send_frame(create_open(election, voter))  # This ends the session.
-
-
-def test_early_deposits_are_not_recorded_while_clusters_are_quick(election):
+def test_early_deposits_are_not_recorded_while_clusters_are_quick(election, monkeypatch):
     set_loads(election, dict.fromkeys(ALL_SERVERS, 0.1))
     for node in election.world.list_programs():
         node.gateway.load.record_lag(2.0)
     election.world.run_for(3)
+    monkeypatch.setattr(depositor, "CLUSTER_DURATION_S", 0.0)
+    monkeypatch.setattr(depositor, "EARLIEST_DEPOSIT_S", 0.1)
+    monkeypatch.setattr(depositor, "HELLO_ANSWER_TIMEOUT_S", 0.05)
     deposits = record_frames(election, frames.Deposit)
     uploads = record_messages(election, StoreDeposits)
     wait_for_receipts(election, election.add_devices(20, spread_s=0.1, rtt_ms=20.0))

@@ -10,12 +10,10 @@ LOW_LIMITS = {
     "ruvera.election.limits.MAX_SET_SIZE": (20, 24, 40),
     "ruvera.node.deposits.holder.MAX_DEPOSIT_BATCH_SIZE": (1, 3),
     "ruvera.node.deposits.recorder.MAX_OPEN_BATCH_COUNT": (2,),
-    "ruvera.node.deposits.recorder.MAX_BATCH_COUNT": (6,),
     "ruvera.node.deposits.copier.MAX_ROUTINE_SCANNED_COUNT": (8,),
     "ruvera.node.deposits.set_assembler.MAX_SUBMITTED_PAGE_COUNT": (1,),
     "ruvera.node.deposits.trustee_service.MAX_DEPOSIT_BATCH_COUNT": (4,),
     "ruvera.node.deposits.held_deposit_table.ROWS_PER_SCAN": (4, 10),
-    "ruvera.node.gateway.reserve_batcher.MAX_BATCH_SIZE": (1, 3),
     "ruvera.trustee.deposit_copy.MAX_DEPOSIT_BATCH_COUNT": (4,),
     "ruvera.trustee.submitter.MAX_CHECK_COUNT": (3, 10),
 }

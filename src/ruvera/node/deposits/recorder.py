@@ -43,8 +43,6 @@ MAX_UPLOAD_TIMEOUT_S = 4 * PEER_TIMEOUT_S
 DEGRADATION_TIMEOUT_S = 2 * PEER_TIMEOUT_S
 # An older batch loses its obsolete deposits, since one of them can make holders refuse them all.
 BATCH_TIMEOUT_S = 2 * DEVICE_TIMEOUT_S
-# A gateway requests no deposit while its unrecorded ones fill this many batches.
-MAX_BATCH_COUNT = 40
 # With fewer batches in progress, a deposit waits for no other.
 MIN_BATCH_COUNT_TO_WAIT = 2
 # A slower ledger or slower holders then get larger batches instead of more.
@@ -116,11 +114,6 @@ class DepositRecorder:
         state = self._context.state
         has_ended = state.grace_ended_index is not None or state.closed_index is not None
         return has_ended or state.is_finished
-
-    @property
-    def is_full(self) -> bool:
-        """Whether the gateway must request no deposit. Those that it has requested still fit."""
-        return len(self._voters) >= MAX_BATCH_COUNT * self._max_batch_size
 
     def subscribe(self, listener: Callable[[list[int]], None]) -> None:
         """Call `listener` with the voters whose deposits are no longer in progress, or found."""
