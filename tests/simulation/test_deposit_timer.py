@@ -9,6 +9,7 @@ from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.gateway.cast_deposit import FALLBACK_TIMEOUT_S
 from ruvera.node.lobby.messages import SubmitTickets
+from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.protocol import frames
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, create_open, limit_capacity
@@ -81,6 +82,15 @@ def test_holder_attests_an_unexposed_fallback_only_beside_a_current_reserve(
     )
     election.world.run_for(3)
     assert len(replies) == is_attested
+
+
+def test_no_server_signs_the_certificate_without_a_reserve(standing_election):
+    election = standing_election
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE - 1))
+    statements = record_messages(election, ReserveStatement)
+    election.world.hosts[0].runtime.broadcast(range(1, 5), ReserveRequest(b""))
+    election.world.run_for(3)
+    assert not statements
 
 
 def test_device_with_the_certificate_of_an_ended_reserve_upgrades_its_fallback(standing_election):
