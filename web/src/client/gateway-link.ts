@@ -108,12 +108,20 @@ export class GatewayLink {
     this.#notifyReceiver?.();
   }
 
-  /** Returns the next frame, or null after `interrupt`, `close` or a change of `connection`. */
-  async receive(): Promise<Uint8Array | null> {
+  /**
+   * Returns the next frame, or null after `timeoutMs`, `interrupt`, `close` or a change of
+   * `connection`.
+   */
+  async receive(timeoutMs: number | null = null): Promise<Uint8Array | null> {
     const { connection } = this;
     const isPending = !connection || (connection.isOpen && connection.frames.length === 0);
     if (isPending && !this.#nextConnection && !this.#isInterrupted && !this.isClosed) {
-      await new Promise<void>((resolve) => (this.#notifyReceiver = resolve));
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      await new Promise<void>((resolve) => {
+        this.#notifyReceiver = resolve;
+        if (timeoutMs !== null) timer = setTimeout(resolve, timeoutMs);
+      });
+      clearTimeout(timer);
     }
     this.#isInterrupted = false;
     if (this.isClosed) return null;

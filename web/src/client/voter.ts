@@ -244,7 +244,13 @@ export class VoterClient {
           const isAfterOpen = connection === answeringConnection;
           if (isSent || !isAfterOpen) link.expectFrame(device.startHelloTimer(isAfterOpen));
         }
-        const frame = await link.receive();
+        const hasHello = connection !== null && connection === helloConnection;
+        // A queued frame may be the receipt, or decide which deposit is sent.
+        if (hasHello && connection.frames.length === 0 && device.getDepositDelayMs() === 0) {
+          await this.#serialize(() => this.#sendDeposit(link, connection));
+          continue;
+        }
+        const frame = await link.receive(hasHello ? device.getDepositDelayMs() : null);
         if (!frame || !connection) continue;
         answeringConnection = connection;
         device.gatewayName = connection.server.name;
@@ -266,6 +272,13 @@ export class VoterClient {
     connection.send(encodeDeviceFrame(await this.device.buildHello(responseTimeMs)));
     this.#reportProgress(true);
     return true;
+  }
+
+  async #sendDeposit(link: GatewayLink, connection: Connection): Promise<void> {
+    if (this.device.getDepositDelayMs() === null) return;
+    const step = await this.persistStep(await this.device.sendDeposit());
+    if (step.frame) connection.send(encodeDeviceFrame(step.frame));
+    if (step.retryAfterMs !== undefined) link.disconnect(step.retryAfterMs);
   }
 
   async #handleFrame(
@@ -299,6 +312,7 @@ export class VoterClient {
     if (step.result || step.isFinalStatus) {
       link.close();
     } else if (step.retryAfterMs !== undefined) {
+      if (step.frame) connection.send(encodeDeviceFrame(step.frame));
       link.disconnect(step.retryAfterMs, step.nextServer);
     } else {
       if (device.stage !== stage) link.retryPolicy.recordProgress();

@@ -1,6 +1,8 @@
 /**
  * The rules of a device's deposit: a port of `ruvera.protocol.depositor`.
  *
+ * The device sends it by its own timer, since an overloaded gateway's timers are late.
+ *
  * A cast has at most one deposit. It is persisted before it is sent. Only its kind can change, from
  * fallback to exclusive, since a recovery may drop the reserve.
  * The proof is not persisted, since a recovery may drop its entry while the device is away. It is
@@ -10,7 +12,7 @@
  * its own or as an older one.
  */
 
-import { bytesToHex, equalBytes } from "../bytes.ts";
+import { bytesToHex, EMPTY_BYTES, equalBytes } from "../bytes.ts";
 import type { ProvenEntry } from "../election/checkpoint.ts";
 import type { Credential } from "../election/credentials.ts";
 import { type ProvenDeposit, verifyDepositProof } from "../election/deposit-proof.ts";
@@ -20,9 +22,9 @@ import type { ElectionContext } from "./context.ts";
 import { computeDepositDigest, PreparedDeposit, upgradeDeposit } from "./deposit.ts";
 import { type Attempt, decryptSecrets, type DeviceState } from "./device-state.ts";
 import { computeCommitmentDigest } from "./digests.ts";
-import type { Deposit, DepositRequest, ListedDeposit, ServerFrame } from "./frames.ts";
+import type { Deposit, ListedDeposit, ServerFrame } from "./frames.ts";
 import { decodeRemainder } from "./join.ts";
-import { verifyJoinIsListed, verifyReserveProof } from "./reserve-proof.ts";
+import { verifyReserveProof } from "./reserve-proof.ts";
 import type { ServerClaims } from "./server-claims.ts";
 
 /**
@@ -71,6 +73,14 @@ function hasDigest(state: DeviceState, deposit: Deposit | null, digest: Uint8Arr
 
 /** With so few members no peer cluster forms, so a device ignores a request for a fallback. */
 const SMALL_ROLL_SIZE = 21;
+// The age of a cast at its deposit. Most clusters have ended a response time after the first value.
+// The second leaves the servers half of a second, so that the proof arrives within 3 s.
+const CLUSTER_DURATION_MS = 2000;
+const LATEST_DEPOSIT_MS = 2500;
+// A lobby's request for an exclusive deposit must still come first.
+const EARLIEST_DEPOSIT_MS = 1500;
+// Besides the response time, for an answer to the Hello that decides which deposit is sent.
+const HELLO_ANSWER_TIMEOUT_MS = 250;
 
 /** Updates each `state`, which the caller persists before it sends `state.deposit`. */
 export class Depositor {
@@ -81,6 +91,12 @@ export class Depositor {
   #depositedAtMs = -Infinity;
   /** Whether a gateway's ledger has lacked a deposit of the voter after the cast began. */
   #isCastFirst = false;
+  #hasCertificate = false;
+  /** The age of the cast at which the deposit is due, and the one sent since the latest Hello. */
+  #dueMs = Infinity;
+  #sentDeposit: Deposit | null = null;
+  /** After a deposit, the device would accept fewer refusals. */
+  #isRefused = false;
 
   constructor(
     private readonly manifest: Manifest,
@@ -91,7 +107,53 @@ export class Depositor {
   /** Forgets what gateways have said during an earlier cast. */
   startCast(): void {
     this.proof = null;
-    this.#isCastFirst = false;
+    this.#isCastFirst = this.#isRefused = false;
+    this.stopTimer();
+  }
+
+  /** Returns whether a reserve certificate would make the cast's deposit a fallback. */
+  needsCertificate(state: DeviceState): boolean {
+    const isUndecided = !state.deposit && canDeal(state) && !state.attempt?.seat;
+    return isUndecided && this.manifest.rollSize > SMALL_ROLL_SIZE && !this.#hasCertificate;
+  }
+
+  /** Verifies the reserve's `certificate`, unless it is empty or the device has one. */
+  async acceptCertificate(certificate: Uint8Array): Promise<void> {
+    if (certificate.length === 0 || this.#hasCertificate) return;
+    await verifyReserveProof(this.manifest, EMPTY_BYTES, certificate);
+    this.#hasCertificate = true;
+  }
+
+  /** Schedules the deposit for the gateway that now gets a Hello. */
+  startTimer(state: DeviceState, castDurationMs: number, responseTimeMs: number): void {
+    const dueMs = Math.min(
+      CLUSTER_DURATION_MS + responseTimeMs,
+      LATEST_DEPOSIT_MS - responseTimeMs,
+    );
+    this.#dueMs = state.deposit ? 0 : Math.max(dueMs, EARLIEST_DEPOSIT_MS);
+    if (this.needsCertificate(state) || state.earlier_deposit) {
+      const answerMs = castDurationMs + responseTimeMs + HELLO_ANSWER_TIMEOUT_MS;
+      this.#dueMs = Math.max(this.#dueMs, answerMs);
+    }
+    this.#sentDeposit = null;
+  }
+
+  /** Sends no unrequested deposit until the next Hello. */
+  stopTimer(): void {
+    this.#dueMs = Infinity;
+  }
+
+  /** Returns the time until the deposit is due, or null if the gateway needs none. */
+  getDelayMs(castDurationMs: number): number | null {
+    if (this.#dueMs === Infinity || this.#sentDeposit || this.proof || this.#isRefused) return null;
+    return Math.max(this.#dueMs - castDurationMs, 0);
+  }
+
+  /** Returns `deposit`, unless it was the last one sent since the Hello. */
+  selectUnsent(deposit: Deposit): Deposit | null {
+    const sent = this.#sentDeposit;
+    this.#sentDeposit = deposit;
+    return sent && equalBytes(sent.public.signature, deposit.public.signature) ? null : deposit;
   }
 
   /**
@@ -112,18 +174,11 @@ export class Depositor {
     this.prepared = new PreparedDeposit(election);
   }
 
-  /** Returns whether a first deposit of `attempt` is exclusive, or throws VerificationError. */
-  async isExclusiveDue(
-    state: DeviceState,
-    attempt: Attempt,
-    { isExclusive, reserveProof, joinKeys }: DepositRequest,
-  ): Promise<boolean> {
+  /** Returns whether a first deposit of `attempt` is exclusive. */
+  isExclusiveDue(state: DeviceState, attempt: Attempt, isRequested: boolean): boolean {
     if (attempt.seat || attempt.join.header.exposureCount > 0) return false;
     const isSmallRoll = this.manifest.rollSize <= SMALL_ROLL_SIZE;
-    if (isExclusive || state.is_exclusive || isSmallRoll || reserveProof.length === 0) return true;
-    verifyJoinIsListed(attempt.join.header, joinKeys);
-    await verifyReserveProof(this.manifest, joinKeys, reserveProof);
-    return false;
+    return isRequested || state.is_exclusive || isSmallRoll || !this.#hasCertificate;
   }
 
   /** Makes the cast's deposit from the undealt `attempt`. */
@@ -144,14 +199,17 @@ export class Depositor {
     this.claims.clear(); // An earlier refusal says nothing about this deposit.
   }
 
-  /** Makes the stored `deposit` exclusive if it is a fallback of `attempt`, which could still deal. */
-  async upgradeFallback(state: DeviceState, attempt: Attempt, deposit: Deposit): Promise<void> {
-    const { signingKey } = deposit.public.join.header;
-    const isUndealt = canDeal(state) && !attempt.seat;
-    if (!isUndealt || !equalBytes(signingKey, attempt.join.header.signingKey)) return;
+  /** Makes the stored fallback exclusive if `attempt` could still deal. Returns whether it did. */
+  async upgradeFallback(state: DeviceState, attempt: Attempt): Promise<boolean> {
+    const { deposit } = state;
+    if (!deposit || !canDeal(state) || attempt.seat) return false;
+    if (!equalBytes(deposit.public.join.header.signingKey, attempt.join.header.signingKey)) {
+      return false;
+    }
     state.deposit = await upgradeDeposit(this.manifest.digest, deposit, attempt.signingSeed);
     state.is_exclusive = true;
     this.#depositedAtMs = Date.now();
+    return true;
   }
 
   /**
@@ -184,14 +242,21 @@ export class Depositor {
     return (this.proof = { digest, isSoleBallot, isOwn, isFinal });
   }
 
-  /** Forgets `proof` if `frame` shows that its gateway lacks the deposit. */
-  withdrawDeniedProof(frame: ServerFrame): void {
-    if (frame.tag === "deposit_request") this.#isCastFirst ||= !frame.listedDeposit;
-    if (frame.tag === "waiting") this.#isCastFirst ||= isDepositDenial(frame, this.isProofDue);
-    if (!this.proof || !isDepositDenial(frame, this.isProofDue)) return;
+  /**
+   * Forgets `proof` if `frame` shows that its gateway lacks the deposit.
+   *
+   * A refusal also suspends the timer, until a gateway accepts the cast.
+   */
+  withdrawDeniedProof(state: DeviceState, frame: ServerFrame): void {
+    const { tag } = frame;
+    const isDenial = isDepositDenial(state, frame, this.isProofDue);
+    if (["refused", "waiting", "roster"].includes(tag)) this.#isRefused = tag === "refused";
+    if (tag === "deposit_request") this.#isCastFirst ||= !frame.listedDeposit;
+    if (tag === "waiting") this.#isCastFirst ||= isDenial;
+    if (!this.proof || !isDenial) return;
     // One server suffices, since the member only stays until f + 1 prove it again.
     this.claims.discardClaim(bytesToHex(this.proof.digest));
-    this.proof = null;
+    this.proof = this.#sentDeposit = null;
     this.#depositedAtMs = -Infinity;
   }
 }
@@ -206,8 +271,12 @@ export function isOwnDeposit(state: DeviceState, digest: Uint8Array): boolean {
  *
  * `isProofDue` holds from each Hello until its gateway proves a deposit.
  */
-function isDepositDenial(frame: ServerFrame, isProofDue: boolean): boolean {
+function isDepositDenial(state: DeviceState, frame: ServerFrame, isProofDue: boolean): boolean {
   if (frame.tag === "welcome") return !frame.depositEntry && !frame.receipt;
+  if (frame.tag === "waiting" && frame.reason === "queued") {
+    // A Hello that states a deposit gets a DepositRequest instead.
+    return isProofDue && !getDepositKind(state);
+  }
   if (frame.tag === "waiting") return isProofDue && ["lobby", "cluster"].includes(frame.reason);
   return frame.tag === "deposit_request" || frame.tag === "refused";
 }

@@ -13,7 +13,7 @@ export type CastResult =
 /**
  * The driver's next actions, in order: persist `state`, send `frame`, report `result`.
  *
- * With `retryAfterMs` the driver disconnects and tries another server after that delay. It also
+ * With `retryAfterMs` the driver then disconnects, and tries another server after that delay. It also
  * fails over if no frame arrives within `nextFrameMs` plus the round trip. `isFinalStatus` ends a
  * connection without a cast. With `needsAgreement` the driver first passes other servers' answers
  * to an Open to `handleLookUp`.

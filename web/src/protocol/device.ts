@@ -43,9 +43,9 @@ import {
   decodeServerFrame,
   DEFAULT_NEXT_FRAME_MS,
   type Deposited,
-  type DepositRequest,
   type DeviceFrame,
   type Excluded,
+  type ListedDeposit,
   PROTOCOL_VERSION,
   type Roster,
   type ServerFrame,
@@ -61,13 +61,6 @@ import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
-const EXCLUSIVE_REQUEST: DepositRequest = {
-  tag: "deposit_request",
-  isExclusive: true,
-  reserveProof: EMPTY_BYTES,
-  joinKeys: EMPTY_BYTES,
-  listedDeposit: null,
-};
 
 /** The click that confirmed a choice, at `timeMs` by `performance.now`, and by `Date.now`. */
 export interface Confirmation {
@@ -287,6 +280,7 @@ export class Device {
   /** Returns the first frame of a connection without a Hello. It has nothing of the choice. */
   buildOpen(): DeviceFrame {
     const { voterIndex, signingKey } = this.credential;
+    this.#depositor.stopTimer();
     return {
       tag: "open",
       version: PROTOCOL_VERSION,
@@ -307,6 +301,7 @@ export class Device {
     const gatewayDigest = computeGatewayDigest(this.manifest.digest, this.gatewayName);
     const earlierWaitMs = this.getCastDurationMs();
     const seatedMs = Math.min(earlierWaitMs, Math.max(Date.now() - this.#tracker.dealtAtMs, 0));
+    this.#depositor.startTimer(this.#state, earlierWaitMs, responseTimeMs);
     return {
       tag: "hello",
       version: PROTOCOL_VERSION,
@@ -319,7 +314,23 @@ export class Device {
       gatewaySignature: await signMessage(signingKey, gatewayDigest),
       depositKind: getDepositKind(this.#state),
       depositDigests: listDepositDigests(this.#state),
+      needsReserveCertificate: this.#depositor.needsCertificate(this.#state),
     };
+  }
+
+  /** Returns when the driver calls `sendDeposit`, or null. Any step can change that. */
+  getDepositDelayMs(): number | null {
+    const { attempt, deposit } = this.#state;
+    const hasBallot = deposit !== null || !attempt?.seat || this.#tracker.slotValues !== null;
+    if (!hasBallot || !this.canBuildHello) return null;
+    return this.#depositor.getDelayMs(this.getCastDurationMs());
+  }
+
+  /** Returns the deposit for the gateway of the latest Hello. The frame timeout stays. */
+  async sendDeposit(): Promise<Step> {
+    const { attempt } = this.#state;
+    if (!attempt || !this.#election) throw new Error("the device has no cast in progress");
+    return this.#answerDepositRequest(this.#election, attempt, false, null);
   }
 
   /** Whether the latest Welcome has stated that. */
@@ -342,7 +353,7 @@ export class Device {
   }
 
   async #dispatchFrame(frame: ServerFrame): Promise<Step> {
-    this.#depositor.withdrawDeniedProof(frame);
+    this.#depositor.withdrawDeniedProof(this.#state, frame);
     switch (frame.tag) {
       case "welcome":
         return this.#handleWelcome(frame);
@@ -359,6 +370,7 @@ export class Device {
         };
       case "retry_after":
         return {
+          ...(await this.#depositBeforeLeaving(frame.delayMs)),
           retryAfterMs: frame.delayMs,
           nextServer: this.manifest.servers[frame.serverIndex ?? -1],
         };
@@ -371,7 +383,15 @@ export class Device {
     }
     let step: Step;
     if (frame.tag === "deposit_request") {
-      step = await this.#sendDeposit(this.#election, attempt, frame);
+      step = await this.#answerDepositRequest(
+        this.#election,
+        attempt,
+        frame.isExclusive,
+        frame.listedDeposit,
+      );
+    } else if (frame.tag === "reserve_certified") {
+      await this.#depositor.acceptCertificate(frame.certificate);
+      step = {};
     } else if (frame.tag === "deposited") {
       step = await this.#handleDepositProof(frame);
     } else if (!canDeal(this.#state)) {
@@ -408,11 +428,15 @@ export class Device {
    * Replaces an undealt join after an invalid frame. It keeps the ballot, since a reload erases
    * the choice.
    *
-   * A server that knows the join could send the same frame through every gateway.
+   * A server that knows the join could send the same frame through every gateway. Holders may
+   * refuse an unproven fallback, and only its own join can upgrade it, so that is done instead.
    */
   async replaceJoin(): Promise<Step> {
     const state = this.#state;
     if (!this.isActive || !state.attempt?.encryptedSecrets.length) return {};
+    if (!this.depositProof && (await this.#depositor.upgradeFallback(state, state.attempt))) {
+      return { state: encodeDeviceState(state) };
+    }
     state.attempt = await replaceExchangeKey(
       this.manifest,
       this.credential,
@@ -443,6 +467,7 @@ export class Device {
   async #handleWelcome(welcome: Welcome): Promise<Step> {
     const { nextFrameMs } = welcome;
     const previousElection = this.#election;
+    await this.#depositor.acceptCertificate(welcome.reserveCertificate);
     this.#busyNextFrameMs = welcome.busyNextFrameMs;
     const step = await this.#tracker.handleWelcome(welcome);
     const { election } = this.#tracker;
@@ -479,33 +504,44 @@ export class Device {
     return attempt;
   }
 
-  async #sendDeposit(
+  /**
+   * The next connection may take longer than the member stays. A device that has had no opportunity
+   * to get the certificate keeps its chance of a cluster.
+   */
+  async #depositBeforeLeaving(retryAfterMs: number): Promise<Step> {
+    const delayMs = this.getDepositDelayMs();
+    const isUninformed = this.#depositor.needsCertificate(this.#state) && !this.status;
+    return delayMs !== null && (delayMs <= retryAfterMs || !isUninformed) ? this.sendDeposit() : {};
+  }
+
+  async #answerDepositRequest(
     election: ElectionContext,
     attempt: Attempt,
-    request: DepositRequest,
+    isExclusive: boolean,
+    listed: ListedDeposit | null,
   ): Promise<Step> {
     const state = this.#state;
-    const listed = request.listedDeposit;
     if (listed && this.#depositor.recordPrecedingDeposit(state, this.#tracker.clock, listed)) {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
     }
     const deposit = listed && findDeposit(state, listed.digest);
-    if (deposit) return { frame: deposit };
+    if (deposit) return { frame: this.#depositor.selectUnsent(deposit) };
     if (!state.deposit) {
-      await this.#createDeposit(election, attempt, request);
-    } else if (request.isExclusive) {
-      await this.#depositor.upgradeFallback(state, attempt, state.deposit);
+      await this.#createDeposit(election, attempt, isExclusive);
+    } else if (isExclusive) {
+      await this.#depositor.upgradeFallback(state, attempt);
     }
-    return state.deposit ? { state: encodeDeviceState(state), frame: state.deposit } : {};
+    if (!state.deposit) return {};
+    return { state: encodeDeviceState(state), frame: this.#depositor.selectUnsent(state.deposit) };
   }
 
   /** Stores the cast's deposit, unless the device has dealt and has no choice. */
   async #createDeposit(
     election: ElectionContext,
     attempt: Attempt,
-    request: DepositRequest,
+    isExclusiveRequested: boolean,
   ): Promise<void> {
-    const isExclusive = await this.#depositor.isExclusiveDue(this.#state, attempt, request);
+    const isExclusive = this.#depositor.isExclusiveDue(this.#state, attempt, isExclusiveRequested);
     // The deal has erased the remainder of its join, which may also have an earlier choice.
     const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
     if (undealt) await this.#depositor.storeDeposit(election, this.#state, undealt, isExclusive);
@@ -522,7 +558,7 @@ export class Device {
     const isUnneeded = this.depositProof && !canDeal(this.#state);
     if (!isUnneeded || !this.isActive || !attempt || !this.#election) return false;
     if (!this.#tracker.slotValues && attempt.encryptedSecrets.length === 0) return false;
-    if (!deposit) await this.#createDeposit(this.#election, attempt, EXCLUSIVE_REQUEST);
+    if (!deposit) await this.#createDeposit(this.#election, attempt, true);
     this.#tracker.slotValues = null;
     attempt.encryptedSecrets = EMPTY_BYTES;
     return true;

@@ -119,6 +119,7 @@ const Welcome = defineRecord({
   receipt: z.nullable(Receipt),
   busyNextFrameMs: DelayMs,
   depositEntry: z.nullable(ProvenEntry),
+  reserveCertificate: Bytes,
 });
 export type Welcome = z.output<typeof Welcome>;
 
@@ -138,8 +139,6 @@ export type Deposited = z.output<typeof Deposited>;
 const DepositRequest = defineRecord({
   tag: z.literal("deposit_request"),
   isExclusive: z.boolean(),
-  reserveProof: Bytes,
-  joinKeys: Bytes,
   listedDeposit: z.nullable(ListedDeposit),
 });
 export type DepositRequest = z.output<typeof DepositRequest>;
@@ -165,6 +164,7 @@ export const ServerFrame = z.union([
   defineRecord({ tag: z.literal("decline_request"), keys: RosterKeys }),
   DepositRequest,
   Deposited,
+  defineRecord({ tag: z.literal("reserve_certified"), certificate: Bytes }),
 ]);
 export type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;
@@ -212,6 +212,7 @@ const DeviceFrame = z.union([
     gatewaySignature: Bytes,
     depositKind: z.nullable(z.enum(["exclusive", "fallback"])),
     depositDigests: z.array(Bytes32),
+    needsReserveCertificate: z.boolean(),
   }),
   Deal,
   Deposit,

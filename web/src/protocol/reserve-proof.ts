@@ -1,14 +1,12 @@
 /** The proof that a reserve exists for certain joins: a port of `ruvera.protocol.reserve_proof`. */
 
-import { concatBytes, equalBytes, splitBytes } from "../bytes.ts";
+import { concatBytes } from "../bytes.ts";
 import { hashFields } from "../crypto/hashing.ts";
 import { verifyServerSignatures } from "../election/checkpoint.ts";
 import type { Manifest } from "../election/manifest.ts";
-import { VerificationError } from "../errors.ts";
 import type { JoinHeader } from "./frames.ts";
 
 const INDEX_SIZE = 4;
-const JOIN_KEY_SIZE = INDEX_SIZE + 32;
 
 /** Returns the voter index and the signing key of each of `headers`. */
 export function packJoinKeys(headers: readonly JoinHeader[]): Uint8Array {
@@ -29,13 +27,4 @@ export async function verifyReserveProof(
 ): Promise<void> {
   const digest = hashFields("reserve", manifest.digest, joinKeys);
   await verifyServerSignatures(manifest, proof, digest, manifest.faultLimit + 1);
-}
-
-/** Requires that the packed `joinKeys` include the join of `header`. */
-export function verifyJoinIsListed(header: JoinHeader, joinKeys: Uint8Array): void {
-  const count = Math.floor(joinKeys.length / JOIN_KEY_SIZE);
-  const ownKey = packJoinKeys([header]);
-  if (!splitBytes(joinKeys, count, JOIN_KEY_SIZE, "join keys").some((x) => equalBytes(x, ownKey))) {
-    throw new VerificationError("the reserve is not proven for this device's join");
-  }
 }

@@ -183,11 +183,9 @@ test.for([
     "the write of the deposit fails",
     `const open = indexedDB.open.bind(indexedDB);
     self.WebSocket = class extends WebSocket {
-      constructor(url) {
-        super(url);
-        this.addEventListener("message", ({ data }) => {
-          self.isFull ||= new TextDecoder().decode(data).includes("deposit_request");
-        });
+      send(data) {
+        self.isFull ||= new TextDecoder().decode(data).includes("hello");
+        super.send(data);
       }
     };
     indexedDB.open = (...parameters) => {
@@ -206,7 +204,7 @@ test.for([
     }),
   );
   await depositChoice(page, election.allocateVoter().link);
-  expect(hellos.at(-1)?.at(-2)).toBe("exclusive");
+  expect(hellos.at(-1)?.at(-3)).toBe("exclusive");
 });
 
 test("both pages name the trustees that a deposit waits for", async () => {

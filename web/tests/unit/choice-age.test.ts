@@ -22,8 +22,7 @@ test.each(["after", "before"])("a sleep %s Device.cast names no later deposit", 
   await device.cast([[2]], confirmation);
   wallClock.mockReturnValue(clickMs + SLEEP_MS);
   await device.buildHello(0);
-  const empty = new Uint8Array();
-  await device.handleFrame(encode(["deposit_request", true, empty, empty, LISTED_DEPOSIT]));
+  await device.handleFrame(encode(["deposit_request", true, LISTED_DEPOSIT]));
   const hello = await device.buildHello(0);
   expect(hello.tag === "hello" && hello.depositDigests).not.toContainEqual(LISTED_DEPOSIT[0]);
 });

@@ -4,7 +4,7 @@ import { encode } from "@msgpack/msgpack";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { base64 } from "@scure/base";
-import { expect, test, vi } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { zipArrays } from "../../src/arrays.ts";
 import { concatBytes, splitBytes } from "../../src/bytes.ts";
 import { computeRemainderCommitment } from "../../src/crypto/ballot.ts";
@@ -22,7 +22,6 @@ import { decodeDeviceState, minimizeDeviceState } from "../../src/protocol/devic
 import { Device } from "../../src/protocol/device.ts";
 import { computeJoinId } from "../../src/protocol/digests.ts";
 import { Deposit } from "../../src/protocol/frames.ts";
-import { packJoinKeys } from "../../src/protocol/reserve-proof.ts";
 import { decodeMessage } from "../../src/serialization.ts";
 import { depositElection, getDeviceVector, vectors } from "../support/vectors.ts";
 
@@ -70,9 +69,9 @@ async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[
   );
 }
 
-/** Returns the reserve proof of the first f + 1 servers, packed as in a checkpoint. */
-function signReserve(joinKeys: Uint8Array): Uint8Array {
-  const digest = hashFields("reserve", manifest.digest, joinKeys);
+/** Returns the reserve certificate of the first f + 1 servers, packed as in a checkpoint. */
+function signReserve(): Uint8Array {
+  const digest = hashFields("reserve", manifest.digest, new Uint8Array());
   const seeds = vectors.deposits.serverSeeds.slice(0, manifest.faultLimit + 1);
   return concatBytes(
     ...seeds.flatMap((seed, index) => [
@@ -83,9 +82,9 @@ function signReserve(joinKeys: Uint8Array): Uint8Array {
 }
 
 async function requestDeposit(device: Device, isExclusive = true) {
-  const hello = await device.buildHello(0);
-  const joinKeys = packJoinKeys(hello.tag === "hello" ? [hello.join.header] : []);
-  const request = ["deposit_request", isExclusive, signReserve(joinKeys), joinKeys, null];
+  await device.buildHello(0);
+  await device.handleFrame(encode(["reserve_certified", signReserve()]));
+  const request = ["deposit_request", isExclusive, null];
   const { state, frame } = await device.handleFrame(encode(request));
   if (!state || frame?.tag !== "deposit") throw new Error("the device did not persist a deposit");
   return { state, deposit: frame };
@@ -221,4 +220,45 @@ test("a cleared page keeps no deposit, and still never deals", async () => {
   expect(await device.buildHello(0)).toMatchObject({ depositKind: "exclusive" });
   const roster = getDeviceVector("roster of an exposed device").frame;
   expect((await device.handleFrame(roster)).frame).toBeUndefined();
+});
+
+test.each([
+  [0, 2000],
+  [250, 2250],
+  [600, 1900],
+  [1200, 1500],
+])("with a response time of %i ms, the deposit is due after %i ms", async (timeMs, expectedMs) => {
+  const clock = vi.spyOn(performance, "now").mockReturnValue(0);
+  onTestFinished(() => {
+    clock.mockRestore();
+  });
+  const device = await startCast();
+  expect(device.getDepositDelayMs()).toBeNull();
+  expect(await device.buildHello(timeMs)).toMatchObject({ needsReserveCertificate: true });
+  expect(device.getDepositDelayMs()).toBe(expectedMs);
+  expect((await device.sendDeposit()).frame).toMatchObject({ public: { isExclusive: true } });
+  expect(device.getDepositDelayMs()).toBeNull();
+  await device.buildHello(timeMs);
+  expect(device.getDepositDelayMs()).toBe(0);
+});
+
+test("a redirected device deposits before it leaves, once it has the certificate", async () => {
+  const device = await startCast();
+  const redirect = encode(["retry_after", 0, null]);
+  await device.buildHello(0);
+  expect((await device.handleFrame(redirect)).frame).toBeUndefined();
+  await device.handleFrame(encode(["reserve_certified", signReserve()]));
+  expect(await device.handleFrame(redirect)).toMatchObject({
+    state: expect.any(Uint8Array) as Uint8Array,
+    frame: { public: { isExclusive: false } },
+    retryAfterMs: 0,
+  });
+});
+
+test("an unproven fallback is upgraded instead of a replacement of its join", async () => {
+  const device = await startCast();
+  const { deposit } = await requestDeposit(device, false);
+  await device.replaceJoin();
+  const hello = await device.buildHello(0);
+  expect(hello).toMatchObject({ join: deposit.public.join, depositKind: "exclusive" });
 });

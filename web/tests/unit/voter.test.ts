@@ -191,7 +191,7 @@ test("leaves a silently dead connection 150 ms after the cast", async () => {
   await vi.advanceTimersByTimeAsync(150);
   expect(await result).toMatchObject({ reason: "already_voted" });
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-5)).toBe(150);
+  expect(sockets[1]?.sent[0]?.at(-6)).toBe(150);
 });
 
 test("signs each Hello for the server of its connection", async () => {
@@ -205,7 +205,7 @@ test("signs each Hello for the server of its connection", async () => {
     const hello = sent.at(-1) as [string, number, Uint8Array, [Uint8Array[]], ...Uint8Array[]];
     const serverIndex = manifest.servers.findIndex((server) => url.includes(server.name));
     const digest = base64.decode(getItem(vectors.gatewayDigests, serverIndex));
-    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-3) as Uint8Array);
+    await verifySignature(getItem(hello[3][0], 2), digest, hello.at(-4) as Uint8Array);
   }
 });
 
@@ -302,7 +302,7 @@ test("sends no deal that it could not persist, and requests a deposit instead", 
   (await loadClient(state)).mockRejectedValue(new StorageError("disk full"));
   expect(await waitForResult(client.resume(options), 10)).toHaveProperty("receipt");
   expect(listSentTags()).toEqual([["open", "hello"], ["hello"]]);
-  expect(sockets[1]?.sent[0]?.at(-2)).toBe("exclusive");
+  expect(sockets[1]?.sent[0]?.at(-3)).toBe("exclusive");
 });
 
 test("still tries to erase the stored attempt after a failed write", async () => {
@@ -444,7 +444,7 @@ test.for([-3_600_000, 600_000])(
       return tag === "open" ? WELCOME : COUNTED;
     };
     await client.cast([[1]], options);
-    expect(sockets[0]?.sent[1]?.at(-5)).toBe(0);
+    expect(sockets[0]?.sent[1]?.at(-6)).toBe(0);
   },
 );
 
@@ -563,4 +563,22 @@ test("a damaged state is replaced by an exposed one, but a later version is refu
   await loadClient(getDeviceVector("roster").state.slice(0, -1));
   expect(decode(savedState)).toMatchObject({ attempt: null, exposure_count: 1 });
   await expect(loadClient(encode({ version: 4 }))).rejects.toThrow("malformed device state");
+});
+
+test("deposits by its own timer, once, on a gateway that only states a queue", async () => {
+  const heartbeat = encode(["waiting", 45_000, false, "queued", 1250]);
+  const depositTimesMs: number[] = [];
+  getReply = (tag) => {
+    if (tag === "deposit") depositTimesMs.push(Date.now());
+    return tag === "open" ? WELCOME : heartbeat;
+  };
+  await loadClient();
+  await client.open();
+  const result = client.cast([[1]], options);
+  await waitForResult(sleep(10_000), 10);
+  expect(listSentTags()).toEqual([["open", "hello", "deposit"]]);
+  expect(depositTimesMs[0]).toBeGreaterThanOrEqual(1500);
+  expect(decodeDeviceState(savedState).deposit).not.toBeNull();
+  sockets[0]?.deliverFrame(COUNTED);
+  expect(await waitForResult(result)).toHaveProperty("receipt");
 });
