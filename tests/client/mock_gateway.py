@@ -15,7 +15,7 @@ class MockGateway(MockConnection):
 
     def __init__(self, welcome, replies, dead_after_s=inf):
         super().__init__([], ROUND_TRIP_S)
-        self._replies = {frames.Open: [(0, welcome)], frames.Hello: replies}
+        self._replies = {frames.Open: [(0, welcome)], frames.Hello: replies, frames.Deposit: []}
         self._dead_after_s = dead_after_s
         self._frames = asyncio.Queue()
 

@@ -409,7 +409,7 @@ def test_deal_is_not_sent_if_the_state_cannot_be_saved(network, ledger, caplog):
     connection = MockConnection([cluster.roster])
     result = network.cast_ballot(lambda _: connection, FullDiskStore(cluster.members[1].state))
     assert result.reason == "no_receipt" and "cannot save the device state: No space" in caplog.text
-    assert {type(frame) for frame in connection.sent} == {frames.Hello}
+    assert {type(frame) for frame in connection.sent} == {frames.Hello, frames.Deposit}
 
 
 @pytest.mark.parametrize("live_region", [1, 2, 3])

@@ -35,7 +35,7 @@ def test_every_state_is_reachable_and_can_end(transitions):
         (TRANSITIONS, State.EXCLUDED, State.IDLE),
         (CAST_TRANSITIONS, CastState.CLUSTER, CastState.QUEUED),
         (CAST_TRANSITIONS, CastState.DEPOSITED, CastState.LOBBY),
-        (DEPOSIT_TRANSITIONS, DepositState.NONE, DepositState.RECEIVED),
+        (DEPOSIT_TRANSITIONS, DepositState.NONE, DepositState.SUBMITTED),
     ],
 )
 def test_transition_outside_the_table_raises(transitions, state, next_state):
