@@ -52,7 +52,9 @@ _RETIRED_KEYS = {
     "result.rule.three-quarters",
     "result.rule.two-thirds",
     "review.warning",
+    "servers.counting_text",
     "servers.no_quorum",
+    "servers.no_quorum_text",
     "status.blockers",
 }
 _PLACEHOLDER_PATTERN = re.compile(r"\{\w+\}")

@@ -16,8 +16,8 @@ function selectRequirement(status: Status, state: ElectionState, requiredCount: 
   if (!status.has_quorum || liveCount < requiredCount) {
     if (state === "unconfirmed") return null;
     if (state === "unavailable") return "servers.starting_text";
-    if (state === "counting") return "servers.counting_text";
-    return state === "preparing" ? "servers.preparing_text" : "servers.no_quorum_text";
+    if (state === "counting") return "servers.counting_outage_text";
+    return state === "preparing" ? "servers.preparing_text" : "servers.outage_text";
   }
   const isVoting = state === "scheduled" || state === "open" || state === "grace";
   return isVoting && servers.filter(isOnline).length >= requiredCount

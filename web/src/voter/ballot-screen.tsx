@@ -3,6 +3,7 @@ import { getItem, zipArrays } from "../arrays.ts";
 import { type Answers, isValidAnswer } from "../election/question.ts";
 import { questions, soleQuestion } from "../ui/question.tsx";
 import { translate } from "../ui/translation.ts";
+import { useHeaderLinkGuard } from "./cast-hooks.ts";
 import { suspendPointerEvents } from "./double-tap.ts";
 import { getHeadingId, QuestionField } from "./question-field.tsx";
 import { PLURAL_SUFFIX, ReviewScreen } from "./review-screen.tsx";
@@ -38,6 +39,7 @@ export function BallotScreen({
       removeEventListener("popstate", followHistory);
     };
   }, []);
+  useHeaderLinkGuard();
   useLayoutEffect(() => {
     const heading =
       focusRequest && document.getElementById(getHeadingId(focusRequest.questionIndex));

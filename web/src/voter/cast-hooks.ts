@@ -1,6 +1,31 @@
-/** What keeps the page running during a cast. */
+/** What keeps the page running from the first answer to the end of a cast. */
 
 import { useLayoutEffect } from "preact/hooks";
+
+/** While the component is mounted, no link of the header unloads the page. */
+export function useHeaderLinkGuard(): void {
+  useLayoutEffect(() => {
+    const controller = new AbortController();
+    const links = document.querySelectorAll<HTMLAnchorElement>("header nav a");
+    for (const link of links) {
+      if (link.hasAttribute("aria-current")) {
+        link.addEventListener(
+          "click",
+          (event) => {
+            event.preventDefault();
+          },
+          { signal: controller.signal },
+        );
+      } else {
+        link.target = "_blank";
+      }
+    }
+    return () => {
+      controller.abort();
+      for (const link of links) link.removeAttribute("target");
+    };
+  }, []);
+}
 
 /** Asks the member before the page closes, while the component is mounted. */
 export function useUnloadConfirmation(): void {

@@ -55,7 +55,14 @@ export function PendingDepositScreen({ onVoteAgain, onFinish }: PendingDepositSc
 }
 
 function ReceiptNotice() {
-  const { deposits } = useContext(SessionContext);
+  const { deposits, isDepositPhaseOver } = useContext(SessionContext);
+  if (isDepositPhaseOver) {
+    return (
+      <Notice tone="warning" icon="warning">
+        {translate("deposit.ended")}
+      </Notice>
+    );
+  }
   return (
     <Notice tone="neutral" icon="clock">
       <p>{translate("deposit.receipt")}</p>

@@ -32,7 +32,7 @@ interface FailureScreenProps {
 }
 
 export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps) {
-  const { schedule, canVoteAgain } = useContext(SessionContext);
+  const { schedule, canVoteAgain, isPaperUncounted } = useContext(SessionContext);
   const group = MESSAGE_GROUPS[reason];
   const isVoteAgain = group === "no_receipt" || group === "dropped";
   const isOver =
@@ -41,11 +41,14 @@ export function FailureScreen({ reason, onRetry, onCancel }: FailureScreenProps)
   const time = formatDateTime(group === "not_open" ? manifest.opensAtS : schedule.closesAtS);
   const title = translate(`failure.${isOver ? "closed" : group}.title`);
   const isFinal = group === "revoked" || group === "postal" || (isVoteAgain && !canVoteAgain);
+  const isUncounted = group === "postal_closed" && isPaperUncounted;
   const textKey =
     group === "storage" ? "failure.storage.unknown" : (`failure.${group}.text` as const);
   return (
     <Screen badge={{ tone: "warning", icon }} title={title}>
-      <p>{translate(textKey, { time, reason })}</p>
+      <p>
+        {translate(isUncounted ? "failure.postal_closed.uncounted" : textKey, { time, reason })}
+      </p>
       {group === "ended" && <p>{translate("failure.ended.deposit")}</p>}
       {isOver || group === "cancelled" ? (
         <a class="button primary" href={`status.html${location.search}`}>

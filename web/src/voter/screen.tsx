@@ -16,7 +16,7 @@ interface ScreenContext
   extends
     Omit<SessionState, "view">,
     Omit<ScreenState, "view">,
-    Pick<PublicSchedule, "graceEndS" | "isCloseUnconfirmed" | "deposits"> {
+    Omit<PublicSchedule, "isCancelled" | "interruption"> {
   /** False for a view that does not follow the schedule, whose times could thus be stale. */
   isScheduleShown: boolean;
 }
@@ -31,6 +31,8 @@ export const SessionContext = createContext<ScreenContext>({
   isScheduleShown: true,
   graceEndS: null,
   isCloseUnconfirmed: false,
+  isDepositPhaseOver: false,
+  isPaperUncounted: false,
   notices: [],
   canVoteAgain: false,
 });

@@ -6,6 +6,7 @@ import {
   getGraceEndS,
   isAwaitingOfficer,
   isExtensionRestorable,
+  isOnlineTotalFinal,
   isRolledBack,
   type Snapshot,
 } from "../status/snapshot.ts";
@@ -34,6 +35,10 @@ export interface PublicSchedule {
   interruption: Interruption | null;
   /** One server's unproven account of what the deposits wait for. */
   deposits?: Deposits | null | undefined;
+  /** One server's unproven statement that no further deposit can be counted. */
+  isDepositPhaseOver: boolean;
+  /** Whether the result has, or will have, no paper ballot. */
+  isPaperUncounted: boolean;
 }
 
 /** Calls `onSchedule` with each schedule that the servers report. */
@@ -52,6 +57,8 @@ export function usePublicSchedule(
   const isOutdated = isCloseReported && (isRestorable || !isStatusCurrent(status));
   const isCloseUnconfirmed =
     isRestorable ||
+    // No gateway has answered, so the time is still that of the manifest.
+    (state.view.kind === "ballot" && state.schedule.period === null) ||
     (isOutdated &&
       Math.max(status.closes_at_s, status.election_time_s) >= state.schedule.closesAtS);
   useEffect(() => {
@@ -71,7 +78,16 @@ export function usePublicSchedule(
   useEffect(() => {
     setMaxDelayMs(interruption ? SHORT_DELAY_MS : Infinity);
   }, [interruption]);
-  return { graceEndS, isCloseUnconfirmed, isCancelled, interruption, deposits: status?.deposits };
+  const paperStatus = snapshot?.conduct.paper?.status;
+  return {
+    graceEndS,
+    isCloseUnconfirmed,
+    isCancelled,
+    interruption,
+    deposits: status?.deposits,
+    isDepositPhaseOver: status ? isOnlineTotalFinal(status) : snapshot !== undefined,
+    isPaperUncounted: paperStatus === "waived" || paperStatus === "too_few",
+  };
 }
 
 function getInterruption(status: Status | undefined): Interruption | null {

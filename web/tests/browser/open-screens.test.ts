@@ -53,6 +53,20 @@ test("K755: a language link keeps the answers and the receipt, and stores no ans
   await waitForHeading(page, "Din röstsedel är sparad");
 });
 
+test("the header's links keep the answers", async () => {
+  const page = await openDevice(browser);
+  await reviewChoice(page, election.allocateVoter().link, 1);
+  await page.getByRole("link", { name: "Vote", exact: true }).click();
+  const [statusPage] = await Promise.all([
+    page.context().waitForEvent("page"),
+    page.getByRole("link", { name: "Status" }).click(),
+  ]);
+  await statusPage.getByText("Voting is open").waitFor();
+  await statusPage.close();
+  await clickButton(page, "Change my choice");
+  expect(await page.getByRole("radio").nth(1).isChecked()).toBe(true);
+});
+
 test("K752: the link shows the receipt although a frozen tab holds the lock", async () => {
   const [page, voter] = [await openDevice(browser), election.allocateVoter()];
   await joinLobby(page, voter.link);
@@ -109,7 +123,7 @@ test("K748: a postal voter's page follows an extension and the close", async () 
   expect(await page.locator("main").innerText()).not.toContain("Return your paper ballot");
 });
 
-test.fails("K840: no receipt is promised for a deposit that can no longer count", async () => {
+test("K840: no receipt is promised for a deposit that can no longer count", async () => {
   const depositElection = await startElection({ mode: "deposits" });
   onTestFinished(depositElection.stop);
   const voter = depositElection.allocateVoter();
@@ -132,24 +146,21 @@ test.fails("K840: no receipt is promised for a deposit that can no longer count"
   await expect
     .poll(() => page.locator("main").innerText(), { timeout: RENDER_TIMEOUT_MS })
     .not.toContain("the receipt appears here");
+  await page.getByText("no further deposit can be counted").waitFor();
 });
 
-test.fails(
-  "K841: after a waiver, the page does not say that paper ballots are counted",
-  async () => {
-    const [page, voter] = [await openDevice(browser), election.allocateVoter()];
-    await election.callController("mark_voter", voter.index);
-    const paper = { status: "waived", voter_count: 1, ballot_count: 0 };
-    await overrideStatus(page, { phase: "decrypted", period: "closed", paper });
-    await page.goto(voter.link);
-    await waitForHeading(page, "Voting has closed");
-    expect(await page.locator("main").innerText()).not.toContain(
-      "officer counts the paper ballots",
-    );
-  },
-);
+test("K841: after a waiver, the page does not say that paper ballots are counted", async () => {
+  const [page, voter] = [await openDevice(browser), election.allocateVoter()];
+  await election.callController("mark_voter", voter.index);
+  const paper = { status: "waived", voter_count: 1, ballot_count: 0 };
+  await overrideStatus(page, { phase: "decrypted", period: "closed", paper });
+  await page.goto(voter.link);
+  await waitForHeading(page, "Voting has closed");
+  expect(await page.locator("main").innerText()).not.toContain("officer counts the paper ballots");
+  await page.getByText("No paper ballot is in the result").waitFor();
+});
 
-test.fails("K842: a link opened in an outage shows no superseded closing time", async () => {
+test("K842: a link opened in an outage shows no superseded closing time", async () => {
   const closesAtS = election.closesAtS + 2 * EXTENSION_S;
   await election.callController("commit_amendment", "extend", { closes_at_s: closesAtS });
   await election.callController("replace_frames", { welcome: null });

@@ -345,7 +345,7 @@ describe("voter page", () => {
     await clickButton(page, "Cast my ballot");
     await waitForHeading(page, "Your ballot is deposited");
     const hellos = frames.filter((frame) => frame[0] === "hello");
-    expect(hellos.filter((frame) => frame.at(-2) !== "exclusive")).toEqual([]);
+    expect(hellos.filter((frame) => frame.at(-3) !== "exclusive")).toEqual([]);
   });
 
   test("blocked site data leaves open whether the member has a receipt", async () => {

@@ -32,8 +32,13 @@ async function openSite() {
   };
 }
 
+/** Follows a link in the same tab, even where the page would open a new one. */
 async function followLink(page: Page, name: string): Promise<void> {
-  await page.getByRole("link", { name, exact: true }).click();
+  const link = page.getByRole("link", { name, exact: true });
+  await link.evaluate((element) => {
+    element.removeAttribute("target");
+  });
+  await link.click();
   await page.locator("[aria-current=page]", { hasText: name }).waitFor();
 }
 

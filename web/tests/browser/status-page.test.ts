@@ -248,6 +248,7 @@ test.for([
   }));
   await openStatus(page, { regions: [{ name: "north", servers }], ...changes });
   expect(await page.locator(".card:has(.regions) .figure + p").textContent()).toContain(text);
+  expect(await page.locator(".card:has(.regions)").innerText()).not.toContain("Receipts");
 });
 
 const blocker_details = [
