@@ -14,6 +14,8 @@ from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
 # A leader election ends within 3 s of the failure. After that, another server may do better.
 OUTAGE_TOLERANCE_S = 3 * PEER_TIMEOUT_S - FAILURE_DETECTION_S
+# Load causes short outages too, and moving every device would then add the most load.
+BUSY_OUTAGE_TOLERANCE_S = 3 * DEVICE_TIMEOUT_S
 # A voter who has waited longer for a step gains too little from the probes of other regions.
 WATCH_DURATION_S = DEVICE_TIMEOUT_S / 2
 # This many casts within MAX_BACKOFF_S suggest that their devices find no available gateway.
@@ -24,7 +26,8 @@ MAX_HOLD_FRACTION = 0.25
 class Availability:
     """A gateway is available while the leader lists it as live and it reaches another region.
 
-    The gateway sets `is_busy` while load may delay the replies from other regions.
+    The gateway sets `is_busy` while load may delay the leader's rounds and the replies from other
+    regions. It then outlasts an outage, unless no other region replies at all.
     """
 
     def __init__(self, context: NodeContext) -> None:
@@ -44,10 +47,13 @@ class Availability:
     def is_available(self) -> bool:
         """Return whether to admit and keep devices."""
         context, outage_s = self._context, self.get_outage_s()
-        if outage_s >= OUTAGE_TOLERANCE_S or not context.replica.is_ready:
+        tolerance_s = BUSY_OUTAGE_TOLERANCE_S if self.is_busy else OUTAGE_TOLERANCE_S
+        if outage_s >= tolerance_s or not context.replica.is_ready:
             return False
+        if self.is_busy:
+            return outage_s == 0 or not context.connectivity.is_silent()
         is_watching = outage_s > 0 or context.runtime.get_monotonic_s() < self._watch_until_s
-        return self.is_busy or not is_watching or not context.connectivity.is_isolated()
+        return not is_watching or not context.connectivity.is_isolated()
 
     def may_advance_casts(self) -> bool:
         """Return whether this server is live, or a list with a quorum has only just omitted it.
