@@ -10,7 +10,6 @@ import os
 import socket
 import struct
 import time
-from math import inf
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -19,7 +18,6 @@ import uvloop
 
 from ruvera.client.transport import open_websocket
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.server import admission
 from ruvera.server.garbage_collection import reduce_collection_pauses
 from tests.server.support import Deployment
 
@@ -80,7 +78,6 @@ def run_client(server, count: int, rate: float, cores: list[int]) -> float:
 async def measure_server(directory: Path, count: int, rate: float) -> None:
     Gateway.open_session = lambda _gateway, connection: ScriptedSession(connection)
     # These devices never connect again, so a stall of the machine must not refuse one.
-    admission.MAX_ACCEPT_DELAY_S = inf
     deployment = Deployment(directory, 1)
     server_core, *client_cores = sorted(os.sched_getaffinity(0))
     client_cores = client_cores or [server_core]

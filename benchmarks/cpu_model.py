@@ -1,7 +1,8 @@
 """A Replay in which each server has one core, and so a queue of callbacks.
 
 A callback takes the fixed costs of its packets, fsyncs, signatures and curve operations, times the
-server's `slowdown`, so a run is the same on any machine. Devices take no time.
+server's `slowdown`, so a run is the same on any machine. Devices take no time. Connections wait in
+a listen backlog, and are accepted within the limits of the production listener.
 """
 
 import asyncio
@@ -20,13 +21,17 @@ from ruvera.protocol.evidence import verify_draft_proofs
 from ruvera.protocol.roster import derive_cluster, verify_certificate, verify_members
 from ruvera.runtime import Runtime, Storage, execute_job
 from ruvera.serialization import Record
+from ruvera.server import sockets
 from ruvera.server.admission import AdmissionControl
 from ruvera.server.client_hello import ClientKind
 from tests.simulation.harness import world
 from tests.simulation.harness.world import Host, SimulatedRuntime
 
 HANDSHAKE_COST_S = 1.2e-3
-RESET_COST_S = 1e-4
+# With the packets of a virtual machine's network. On loopback it is a sixth of this.
+RESET_COST_S = 3e-4
+DROPPED_SYN_COST_S = RESET_COST_S / 5
+INITIAL_SYN_TIMEOUT_S = 1.0
 FRAME_COST_S = 9e-5
 MESSAGE_COST_S = 4e-5
 BYTE_COST_S = 5e-9
@@ -90,14 +95,65 @@ def charge_clusters(openings: Sequence[object]) -> None:
     Core.cost_s += 2 * ENTRY_COST_S * len(openings)
 
 
+class Listener:
+    """The kernel's accept queue of one server, and the queue of its TlsListener."""
+
+    def __init__(self, core: Core, admission: AdmissionControl, counts: Counter[str]) -> None:
+        self._core = core
+        self._admission = admission
+        self._counts = counts
+        # A connection is the future of its acceptance. Its device cancels that to close it.
+        self._backlog: deque[asyncio.Future[bool]] = deque()
+        self._waiting: deque[asyncio.Future[bool]] = deque()
+
+    async def connect(self) -> bool:
+        """Return whether a device's connection gets a handshake."""
+        timeout_s = INITIAL_SYN_TIMEOUT_S
+        while len(self._backlog) >= sockets.LISTEN_BACKLOG:
+            self._core.schedule(0, self._drop_syn)
+            await asyncio.sleep(timeout_s)
+            timeout_s *= 2
+        if not self._backlog and not self._waiting:
+            self._core.schedule(0, self._accept_connections)
+        self._backlog.append(connection := asyncio.get_running_loop().create_future())
+        return await connection
+
+    def _drop_syn(self) -> None:
+        self._counts["dropped"] += 1
+        Core.cost_s += DROPPED_SYN_COST_S - CALLBACK_COST_S
+
+    def _accept_connections(self) -> None:
+        for _ in range(min(len(self._backlog), sockets.MAX_ACCEPTS_PER_ITERATION)):
+            Core.cost_s += RESET_COST_S
+            if not self._admission.admit_client(ClientKind.DEVICE):
+                self._answer_connection(self._backlog.popleft(), False)
+                continue
+            self._waiting.append(self._backlog.popleft())
+            if len(self._waiting) > sockets.MAX_WAITING_COUNT:
+                self._answer_connection(self._waiting.popleft(), False)
+        handshake_count = 0
+        while self._waiting and handshake_count < sockets.MAX_HANDSHAKES_PER_ITERATION:
+            connection = self._waiting.pop()
+            handshake_count += not connection.done()
+            self._answer_connection(connection, not connection.done())
+        Core.cost_s += handshake_count * (HANDSHAKE_COST_S - RESET_COST_S)
+        if self._backlog or self._waiting:
+            self._core.schedule(0, self._accept_connections)
+
+    def _answer_connection(self, connection: asyncio.Future[bool], is_accepted: bool) -> None:
+        self._counts["accepted" if is_accepted else "reset"] += 1
+        if not connection.done():
+            connection.set_result(is_accepted)
+
+
 class LoadedReplay(Replay):
     """Its servers are infinitely fast until `set_slowdowns`."""
 
-    def __init__(self, *arguments: Any) -> None:
+    def __init__(self, *arguments: Any, **options: Any) -> None:
         world.SimulatedRuntime = Core
-        self.admissions: dict[int, AdmissionControl] = {}
+        self.listeners: dict[int, Listener] = {}
         self.connection_counts: Counter[str] = Counter()
-        super().__init__(*arguments)
+        super().__init__(*arguments, **options)
         self.cores: list[Core] = [host.runtime for host in self.hosts]
 
     def set_slowdowns(self, slowdowns: Sequence[float]) -> None:
@@ -121,28 +177,14 @@ class LoadedReplay(Replay):
     def _boot_node(self, runtime: Runtime, storage: Storage) -> TallyNode:
         node = super()._boot_node(runtime, storage)
         node.context.machine.subscribe_openings(charge_clusters)
-        self.admissions[runtime.server_index] = AdmissionControl(
-            runtime, node.gateway, 0, get_busy_time_s=lambda: runtime.busy_s
-        )
+        control = AdmissionControl(runtime, node.gateway, 0, get_busy_time_s=lambda: runtime.busy_s)
+        self.listeners[runtime.server_index] = Listener(runtime, control, self.connection_counts)
         return node
 
     async def _open_socket(self, device: TimedDevice, server: ServerInfo) -> TimedSocket:
         index = self.election.manifest.servers.index(server)
-        is_accepted, start_s = asyncio.get_running_loop().create_future(), self.now_s
-
-        def accept_connection() -> None:
-            result = self.admissions[index].admit_client(
-                ClientKind.DEVICE, lambda: self.now_s - start_s
-            )
-            self.connection_counts["accepted" if result else "reset"] += 1
-            Core.cost_s += HANDSHAKE_COST_S if result else RESET_COST_S
-            if not is_accepted.done():
-                is_accepted.set_result(result)
-
-        if self.hosts[index].runtime is not None:
-            self.cores[index].schedule(0, accept_connection)
-            if not await is_accepted:
-                raise ConnectionResetError(f"server {index} reset the connection")
+        if self.hosts[index].runtime is not None and not await self.listeners[index].connect():
+            raise ConnectionResetError(f"server {index} reset the connection")
         socket = await super()._open_socket(device, server)
         record_frame = socket._on_frame
 

@@ -108,13 +108,14 @@ class Replay(World[TallyNode]):
         roll_size: int,
         close_s: float = VOTING_PERIOD_S,
         region_delay_factor: float = 1.0,
+        grace_s: int = GRACE_S,
     ) -> None:
         self._region_delay_factor = region_delay_factor
         self.election = create_test_election(
             server_count,
             roll_size,
             closes_at_s=START_WALL_TIME_S + min(close_s, VOTING_PERIOD_S),
-            grace_s=GRACE_S,
+            grace_s=grace_s,
             trustee_count=DEFAULT_TRUSTEE_COUNT,
         )
         regions = [server.region for server in self.election.manifest.servers]
@@ -244,8 +245,10 @@ class Replay(World[TallyNode]):
 
     def verify_count(self, devices: list[TimedDevice]) -> None:
         """Close the election, and compare every server's result with the counted choices."""
-        step_wall_clocks(self, VOTING_PERIOD_S - self.now_s)
-        self.run_until(lambda: all(context.state.counts for context in self.contexts), 5 * GRACE_S)
+        manifest = self.election.manifest
+        step_wall_clocks(self, max(manifest.closes_at_s - START_WALL_TIME_S - self.now_s, 0))
+        timeout_s = 5 * manifest.grace_s
+        self.run_until(lambda: all(context.state.counts for context in self.contexts), timeout_s)
         self.run_until(lambda: all(device.finish_s for device in devices), CAST_TIMEOUT_S, 1)
         subtotals = [item.subtotal for item in self.entries if isinstance(item, SubtotalCommitted)]
         digests = {

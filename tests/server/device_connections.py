@@ -8,7 +8,7 @@ from contextlib import suppress
 from types import SimpleNamespace
 
 from ruvera.node.gateway.gateway import Gateway
-from ruvera.server import admission, process, sockets, tls_worker_pool, worker_supervisor
+from ruvera.server import process, sockets, tls_worker_pool, worker_supervisor
 from ruvera.server.peer_transport import PeerTransport
 from tests.server.support import wait_until
 from tests.support.elections import HOST
@@ -99,7 +99,6 @@ async def start_with_tls_worker(deployment, monkeypatch):
     monkeypatch.setattr(tls_worker_pool, "start_module", record_process)
     monkeypatch.setattr(process, "TlsWorkerPool", create_pool)
     monkeypatch.setattr(sockets.TlsListener, "_start_handshake", record_handshake)
-    monkeypatch.setattr(admission, "MAX_ACCEPT_DELAY_S", 60.0)
     monkeypatch.setattr(worker_supervisor, "MIN_RESTART_DELAY_S", 0.01)
     deployment.tls_context.set_alpn_protocols(["http/1.1"])
     options = deployment.options[0]

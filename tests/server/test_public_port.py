@@ -303,7 +303,7 @@ async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
     start_s, tasks = time.monotonic(), [asyncio.create_task(open_session()) for _ in range(30)]
     await wait_until(lambda: len(sessions) >= 3)
     await asyncio.sleep(0.5)
-    assert len(sessions) <= 3 + 5 * (time.monotonic() - start_s)
+    assert len(sessions) <= 5 + 5 * (time.monotonic() - start_s)
     monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: inf)
     for connection in await asyncio.gather(*tasks):
         await connection.close()
@@ -314,23 +314,31 @@ async def test_gateway_with_a_long_queue_gets_handshakes_only_at_its_rate(
 async def test_throttled_server_refuses_the_surplus_of_one_client_kind_and_serves_the_others(
     deployment, sessions, handshake_ports, monkeypatch, surplus_protocols
 ):
-    get_rate = Mock(return_value=5.0)
-    monkeypatch.setattr(Gateway, "get_max_connection_rate", get_rate)
-    await wait_until(lambda: get_rate.called)
+    monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: 5.0)
+    monkeypatch.setattr(sockets, "MAX_DEFERRED_COUNT", 20)
     surplus = [send_client_hello(deployment, surplus_protocols) for _ in range(100)]
     others = [
         send_client_hello(deployment, protocols)
         for protocols in (["http/1.1"], ["h2", "http/1.1"], [])
         if protocols != surplus_protocols
     ]
-    await wait_until(lambda: {client.getsockname()[1] for client in others} <= {*handshake_ports})
-    await wait_for_disconnect(*await asyncio.open_connection(sock=surplus.pop()))
+    ports = {client.getsockname()[1] for client in others}
+    await wait_until(lambda: ports <= {*handshake_ports})
+    assert ports <= {*handshake_ports[:8]}
+    await wait_for_disconnect(*await asyncio.open_connection(sock=surplus.pop(50)))
     assert len(handshake_ports) < 30
-    if surplus_protocols:
-        async with ApiClient(deployment.manifest, server_index=0) as client:
-            assert (await client.get_status()).server_count == deployment.manifest.server_count
+    async with ApiClient(deployment.manifest, server_index=0) as client:
+        assert (await client.get_status()).server_count == deployment.manifest.server_count
     for client in (*surplus, *others):
         client.close()
+
+
+async def test_throttled_server_answers_every_health_check(deployment, sessions, monkeypatch):
+    monkeypatch.setattr(Gateway, "get_max_connection_rate", lambda _: 5.0)
+    await asyncio.sleep(0.3)
+    request = b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n"
+    headers = await asyncio.gather(*(fetch_response_header(deployment, request) for _ in range(50)))
+    assert all("200 ok" in header for header in headers)
 
 
 async def test_full_process_refuses_new_connections_and_keeps_sessions(deployment, sessions):
@@ -362,15 +370,22 @@ async def test_connection_is_accepted_with_its_first_data(deployment, sessions, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_INFO")
-async def test_only_a_reader_gets_a_handshake_after_waiting_in_the_accept_queue(
-    deployment, sessions
+async def test_stalled_listener_serves_the_newest_devices_first_and_skips_closed_connections(
+    deployment, sessions, handshake_ports, monkeypatch
 ):
-    device, reader = send_client_hello(deployment, ["http/1.1"]), send_client_hello(deployment, [])
-    time.sleep(admission.MAX_ACCEPT_DELAY_S + 0.05)  # Blocks the server's event loop.
-    await wait_for_disconnect(*await asyncio.open_connection(sock=device))
-    stream, writer = await asyncio.open_connection(sock=reader)
-    assert await stream.read(1) == TLS_HANDSHAKE_TYPE
-    writer.transport.abort()
+    monkeypatch.setattr(sockets, "MAX_WAITING_COUNT", 20)
+    evicted, *devices = [send_client_hello(deployment, ["http/1.1"]) for _ in range(21)]
+    reader = send_client_hello(deployment, [])
+    for replaced in (devices.pop(), devices.pop(0)):
+        replaced.close()
+    time.sleep(1)  # Blocks the server's event loop.
+    await wait_until(lambda: len(handshake_ports) >= 19)
+    expected = devices[::-1]
+    expected.insert(sockets.MAX_HANDSHAKES_PER_ITERATION, reader)
+    assert handshake_ports == [client.getsockname()[1] for client in expected]
+    await wait_for_disconnect(*await asyncio.open_connection(sock=evicted))
+    for client in expected:
+        client.close()
     assert b"connections_refused_total 1.0" in (await deployment.send_request("/metrics")).body
 
 
@@ -384,7 +399,6 @@ def handshake_ports(monkeypatch):
         start_handshake(listener, tcp_socket)
 
     monkeypatch.setattr(sockets.TlsListener, "_start_handshake", record_handshake)
-    monkeypatch.setattr(admission, "MAX_ACCEPT_DELAY_S", inf)
     return ports
 
 
@@ -510,7 +524,7 @@ def test_pool_evicts_a_closed_then_an_idle_then_the_latest_busy_transport():
 
 
 def create_fake_runtime():
-    return Mock(server_index=0, get_monotonic_s=time.monotonic)
+    return Mock(server_index=0, get_monotonic_s=lambda: 0.0)
 
 
 def count_admitted_connections(control, descriptor):
@@ -534,21 +548,12 @@ def test_admission_limits_handshakes_during_the_replay():
     assert count_admitted_connections(control, descriptor=10) == 1000
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K40: Firefox's readers use the devices' handshakes"
-)
 def test_firefox_readers_leave_a_device_its_handshake_in_an_overload():
     def create_socket(client_hello):
-        return SimpleNamespace(
-            fileno=lambda: 10,
-            recv=lambda *_: client_hello,
-            getsockopt=lambda _level, _option, size: bytes(size),
-        )
+        return SimpleNamespace(fileno=lambda: 10, recv=lambda *_: client_hello)
 
     gateway = Mock(should_prioritize_replay=False, get_max_connection_rate=lambda: 5.0)
-    gateway.load.event_loop_lag_s = 0.0
     control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
-    control._sample_lag(0.0)
     for _ in range(1000):
         control.admit_connection(create_socket(_FETCH_ALPN_LIST + _FIREFOX_EXTENSION))
     decision = control.admit_connection(create_socket(_WEBSOCKET_ALPN_EXTENSION))

@@ -1,6 +1,6 @@
 """A gateway's early connections, queue, availability and distrust of its peers."""
 
-from math import ceil, inf
+from math import inf
 
 import pytest
 from msgspec.structs import replace
@@ -290,37 +290,34 @@ def test_silent_connections_evict_only_each_other(election, monkeypatch):
     assert [item.is_redirected for item in devices] == [False, True, True, True]
 
 
-def test_connections_are_limited_to_the_service_rate_only_behind_a_long_queue(
+def test_connections_are_limited_only_by_the_free_sessions_behind_a_long_queue(
     election, monkeypatch
 ):
-    limit_capacity(election, monkeypatch, voters_per_s=10 * len(election.world.hosts))
+    monkeypatch.setattr(cast_scheduler, "MAX_SESSION_COUNT", 200)
+    limit_capacity(election, monkeypatch, voters_per_s=0)
     disable_balancing(election)
-    gateway = election.world.hosts[1].program.gateway
+    gateway, rates = election.world.hosts[1].program.gateway, []
     for voter_index in range(200):
+        rates.append(gateway.get_max_connection_rate())
         RawDevice(election, 1, election.create_hello(voter_index))
-        assert voter_index > 50 or gateway.get_max_connection_rate() == inf
-    election.world.run_for(5)
-    assert 10 < gateway.get_max_connection_rate() < 20
-    election.world.run_for(15)
-    assert gateway.get_max_connection_rate() == inf
+    assert rates[:60] == 60 * [inf]
+    assert rates[60:] == [max(200 - x, cast_scheduler.MIN_CONNECTION_RATE) for x in range(60, 200)]
 
 
-def test_refused_devices_raise_the_connection_limit_until_their_retries_end(election, monkeypatch):
+def test_retries_of_refused_devices_do_not_make_a_full_gateway_evict_more(election, monkeypatch):
+    monkeypatch.setattr(cast_scheduler, "MAX_SESSION_COUNT", 100)
     limit_capacity(election, monkeypatch, voters_per_s=0)
     disable_balancing(election)
     host = election.world.hosts[1]
     control = AdmissionControl(host.runtime, host.program.gateway, 0, get_busy_time_s=lambda: 0.0)
     for voter_index in range(100):
         RawDevice(election, 1, election.create_hello(voter_index))
-    waiting_count = 1000
-    for _ in range(300):
+    accepted_count = 0
+    for _ in range(100):
         election.world.run_for(0.1)
-        for _ in range(ceil(waiting_count / 40)):  # Each device retries every 4 s.
-            waiting_count -= control.admit_client(ClientKind.DEVICE, lambda: 0.0)
-    # MIN_CONNECTION_RATE alone accepts 150 devices in these 30 s.
-    assert 100 < waiting_count < 250
-    election.world.run_for(cast_scheduler.REFUSAL_WINDOW_S + 0.1)
-    assert host.program.gateway.get_max_connection_rate() == cast_scheduler.MIN_CONNECTION_RATE
+        accepted_count += sum(control.admit_client(ClientKind.DEVICE) for _ in range(50))
+        assert control.admit_client(ClientKind.OTHER_READER)
+    assert accepted_count == pytest.approx(11 * cast_scheduler.MIN_CONNECTION_RATE, abs=1)
 
 
 SHORT_QUEUED_TIMEOUT = pytest.mark.xfail(

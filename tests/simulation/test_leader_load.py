@@ -11,7 +11,6 @@ from ruvera.node.probes import RegionProbe
 from tests.simulation.harness.gateways import RawDevice, create_open, restrict_gateways
 from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.observers import record_messages
-from tests.simulation.harness.scenarios import expect_failure
 
 pytestmark = pytest.mark.parametrize("server_count", [20])
 
@@ -32,9 +31,7 @@ def test_open_page_is_referred_from_the_leader_to_a_server_of_its_region(electio
     assert not other_page.is_redirected
 
 
-@pytest.mark.parametrize(
-    "is_leader", [False, pytest.param(True, marks=expect_failure("K762: it refers every Open"))]
-)
+@pytest.mark.parametrize("is_leader", [False, True])
 def test_device_that_reaches_only_one_server_gets_a_proof(election, is_leader):
     set_loads(election, dict.fromkeys(range(20), 0.5))
     with restrict_gateways(

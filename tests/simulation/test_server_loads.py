@@ -31,7 +31,7 @@ def get_node(election, server):
 def list_referrals(election, server, page_count=200):
     """Open pages on `server`, and return the servers to which it refers them."""
     devices = [RawDevice(election, server, create_open(election, 0)) for _ in range(page_count)]
-    answers = [device.received[0] for device in devices]
+    answers = [device.received[-1] for device in devices]
     return [frame.server_index for frame in answers if isinstance(frame, frames.RetryAfter)]
 
 

@@ -1,9 +1,10 @@
 """The process's limit of open files."""
 
 import resource
+import sys
 
-# macOS refuses a higher limit.
-MAX_FILE_DESCRIPTORS = 10_240
+# About twice a gateway's sessions, or the highest limit that macOS accepts.
+MAX_FILE_DESCRIPTORS = 10_240 if sys.platform == "darwin" else 20_480
 
 
 def raise_descriptor_limit() -> int:

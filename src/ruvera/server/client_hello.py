@@ -11,7 +11,7 @@ from ruvera.crypto.tls import WEBSOCKET_ALPN_PROTOCOL
 # The ClientHello's extension 16 (ALPN), with the lengths of its data, its list and its one name.
 _WEBSOCKET_ALPN_EXTENSION = b"\x00\x10\x00\x0b\x00\x09\x08" + WEBSOCKET_ALPN_PROTOCOL.encode()
 _FETCH_ALPN_LIST = b"\x02h2\x08http/1.1"
-# Firefox offers one ALPN list for all connections. Its readers are few, so they count as devices.
+# Firefox offers one ALPN list for all connections. Its readers are few, so all count as WebSockets.
 # This is its extension 28 (record_size_limit), which Chromium does not send.
 _FIREFOX_EXTENSION = b"\x00\x1c\x00\x02\x40\x01"
 # A browser's ClientHello has up to 2 KB.
@@ -20,9 +20,13 @@ _PEEK_FLAGS = socket.MSG_PEEK | socket.MSG_DONTWAIT
 
 
 class ClientKind(Enum):
-    """A WebSocket, a browser's HTTP request, or another HTTP client such as `ruvera status`."""
+    """A WebSocket, a browser's HTTP request, or another HTTP client such as `ruvera status`.
+
+    FIREFOX is one of the first two.
+    """
 
     DEVICE = auto()
+    FIREFOX = auto()
     BROWSER_READER = auto()
     OTHER_READER = auto()
 
@@ -33,8 +37,10 @@ def classify_client(tcp_socket: socket.socket) -> ClientKind:
         client_hello = tcp_socket.recv(_PEEK_BYTES, _PEEK_FLAGS)
     except OSError:
         return ClientKind.OTHER_READER
-    if _WEBSOCKET_ALPN_EXTENSION in client_hello or _FIREFOX_EXTENSION in client_hello:
+    if _WEBSOCKET_ALPN_EXTENSION in client_hello:
         return ClientKind.DEVICE
+    if _FIREFOX_EXTENSION in client_hello:
+        return ClientKind.FIREFOX
     if _FETCH_ALPN_LIST in client_hello:
         return ClientKind.BROWSER_READER
     return ClientKind.OTHER_READER

@@ -100,6 +100,7 @@ async def serve_public_port(
         admission.admit_connection,
         MAX_HANDSHAKE_COUNT,
         tls_workers.delegate_connection,
+        admission.record_refusal,
     )
     tls_workers.start_workers(gateway.open_session, create_reader_protocol)
     try:

@@ -29,9 +29,14 @@ MAX_HANDSHAKES_PER_ITERATION = 8
 MAX_ACCEPTS_PER_ITERATION = 256
 # At about 2 ms each, the last is served before its client opens a second connection after 1 s.
 MAX_DEFERRED_COUNT = 256
+# Those of about a second. A device opens its next connection after that time.
+MAX_WAITING_COUNT = 512
 ACCEPT_RETRY_DELAY_S = 0.1
 # One TLS record. The default of 256 KiB each way is too much for thousands of connections.
 TLS_BUFFER_BYTES = 17 * 2**10
+
+# A value of tcpi_state, the first byte of Linux's struct tcp_info.
+_TCP_ESTABLISHED = 1
 
 _TLS_OPTIONS: dict[str, Any] = {
     "ssl_handshake_timeout": HANDSHAKE_TIMEOUT_S,
@@ -64,6 +69,13 @@ def set_unacknowledged_timeout(tcp_socket: socket.socket, timeout_ms: int) -> No
     """
     if sys.platform == "linux":
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+
+
+def is_closed_by_peer(tcp_socket: socket.socket) -> bool:
+    """Return whether the other end has closed `tcp_socket`, or False if that is unknown."""
+    if sys.platform != "linux":
+        return False
+    return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != _TCP_ESTABLISHED
 
 
 class _DialedSocket(socket.socket):
@@ -115,10 +127,11 @@ async def start_client_tls(
 
 
 class AcceptDecision(Enum):
-    """What a TlsListener does with an accepted connection."""
+    """What a TlsListener does with an accepted connection. Each kind of deferral has a queue."""
 
     START = auto()
     DEFER = auto()
+    DEFER_BROWSER = auto()
     REFUSE = auto()
 
 
@@ -128,10 +141,16 @@ class TlsListener:
     asyncio's own server has no such hook, and the handshake is the cost that overload must avoid.
     Past `max_pending_handshakes` the oldest is closed, so idle connections lock nobody out.
 
-    Only one deferred connection starts its handshake in each iteration of the event loop, so they
-    delay neither the others nor the accept queue. Each other one is first offered to
-    `delegate_connection`, which returns whether another process has taken it.
+    A refused device retries, which can cost more than its handshake, so no connection expires.
+    Each iteration of the event loop starts a few handshakes, the newest first: the clients of older
+    connections have probably opened others. A connection is first offered to `delegate_connection`,
+    which returns whether another process has taken it.
+
+    Each iteration also starts one deferred handshake. Their queues take turns, so status pages
+    cannot starve the trustees and operators. See journal/decisions/overload-admission.md.
     """
+
+    _max_accept_count = MAX_ACCEPTS_PER_ITERATION
 
     def __init__(
         self,
@@ -143,14 +162,19 @@ class TlsListener:
         ),
         max_pending_handshakes: int = 1024,
         delegate_connection: Callable[[socket.socket], bool] = lambda _: False,
+        record_refusal: Callable[[], None] = lambda: None,
     ) -> None:
+        self._record_refusal = record_refusal
         self._delegate_connection = delegate_connection
         self._socket = listening_socket
         self._context = context
         self._create_protocol = create_protocol
         self._admit_connection = admit_connection
         self._max_pending_handshakes = max_pending_handshakes
-        self._deferred_sockets = deque[socket.socket]()
+        self._waiting_sockets = deque[socket.socket]()
+        self._is_start_scheduled = False
+        # Only the queues that are not empty, in the order of their turns.
+        self._deferred_sockets: dict[AcceptDecision, deque[socket.socket]] = {}
         self._handshakes: dict[asyncio.Task[None], socket.socket] = {}
         self._transports: WeakSet[asyncio.Transport] = WeakSet()
         self._loop = asyncio.get_running_loop()
@@ -164,8 +188,11 @@ class TlsListener:
         self._is_closed = True
         self._loop.remove_reader(self._socket)
         self._socket.close()
+        while self._waiting_sockets:
+            self._waiting_sockets.pop().close()
         while self._deferred_sockets:
-            self._deferred_sockets.pop().close()
+            for tcp_socket in self._deferred_sockets.popitem()[1]:
+                tcp_socket.close()
         for handshake in self._handshakes:
             handshake.cancel()
         for transport in list(self._transports):
@@ -187,40 +214,58 @@ class TlsListener:
         self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
 
     def _accept_connections(self) -> None:
-        handshake_count = 0
-        for _ in range(MAX_ACCEPTS_PER_ITERATION):
+        for _ in range(self._max_accept_count):
             try:
                 tcp_socket = self._accept_socket()
             except (BlockingIOError, ConnectionAbortedError):
-                return
+                break
             except OSError as error:
                 # Without a free descriptor the socket stays readable, and the loop would spin.
                 logger.warning("cannot accept a connection: %s", error)
                 self._pause_accepting()
-                return
+                break
             decision = self._admit_connection(tcp_socket)
             if decision is AcceptDecision.REFUSE:
-                tcp_socket.close()
-            elif decision is AcceptDecision.DEFER:
-                self._defer_handshake(tcp_socket)
+                self._refuse_socket(tcp_socket)
+            elif decision is not AcceptDecision.START:
+                queue = self._deferred_sockets.setdefault(decision, deque())
+                self._enqueue_socket(tcp_socket, queue, MAX_DEFERRED_COUNT)
             elif not self._delegate_connection(tcp_socket):
+                self._enqueue_socket(tcp_socket, self._waiting_sockets, MAX_WAITING_COUNT)
+        if not self._is_start_scheduled:
+            self._start_handshakes()
+
+    def _enqueue_socket(
+        self, tcp_socket: socket.socket, queue: deque[socket.socket], max_count: int
+    ) -> None:
+        queue.append(tcp_socket)
+        if len(queue) > max_count:
+            self._refuse_socket(queue.popleft())
+
+    def _refuse_socket(self, tcp_socket: socket.socket) -> None:
+        self._record_refusal()
+        tcp_socket.close()
+
+    def _start_handshakes(self) -> None:
+        handshake_count = 0
+        has_backlog = (
+            self._is_start_scheduled or len(self._waiting_sockets) > MAX_HANDSHAKES_PER_ITERATION
+        )
+        while self._waiting_sockets and handshake_count < MAX_HANDSHAKES_PER_ITERATION:
+            tcp_socket = self._waiting_sockets.pop()
+            if has_backlog and is_closed_by_peer(tcp_socket):
+                tcp_socket.close()
+            else:
                 self._start_handshake(tcp_socket)
                 handshake_count += 1
-                if handshake_count >= MAX_HANDSHAKES_PER_ITERATION:
-                    return
-
-    def _defer_handshake(self, tcp_socket: socket.socket) -> None:
-        if not self._deferred_sockets:
-            self._loop.call_soon(self._start_deferred_handshake)
-        self._deferred_sockets.append(tcp_socket)
-        if len(self._deferred_sockets) > MAX_DEFERRED_COUNT:
-            self._deferred_sockets.popleft().close()
-
-    def _start_deferred_handshake(self) -> None:
-        if self._deferred_sockets:
-            self._start_handshake(self._deferred_sockets.popleft())
-        if self._deferred_sockets:
-            self._loop.call_soon(self._start_deferred_handshake)
+        if (decision := next(iter(self._deferred_sockets), None)) is not None:
+            if queue := self._deferred_sockets.pop(decision):
+                self._start_handshake(queue.popleft())
+            if queue:
+                self._deferred_sockets[decision] = queue
+        self._is_start_scheduled = bool(self._waiting_sockets or self._deferred_sockets)
+        if self._is_start_scheduled:
+            self._loop.call_soon(self._start_handshakes)
 
     def _start_handshake(self, tcp_socket: socket.socket) -> None:
         if len(self._handshakes) >= self._max_pending_handshakes:

@@ -37,7 +37,7 @@ from ruvera.server.request_router import (
     create_router_factory,
 )
 from ruvera.server.responses import build_common_headers
-from ruvera.server.sockets import AcceptDecision, TlsListener
+from ruvera.server.sockets import MAX_HANDSHAKES_PER_ITERATION, AcceptDecision, TlsListener
 from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
 from ruvera.server.tls_worker_messages import (
     Connected,
@@ -164,6 +164,9 @@ class ServerLink:
 
 class ChannelListener(TlsListener):
     """Receives its connections from the server, which has set their options and admitted them."""
+
+    # The others stay in the channel, where the server sees the backlog.
+    _max_accept_count = MAX_HANDSHAKES_PER_ITERATION
 
     def _set_socket_options(self) -> None:
         pass

@@ -24,23 +24,19 @@ from ruvera.node.gateway.session_table import SessionTable
 from ruvera.node.join_verifier import verify_join
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.lobby.traffic import RateMeter
 from ruvera.node.timing import PEER_TIMEOUT_S, ROUND_TIMEOUT_S
 from ruvera.protocol import frames
 from ruvera.serialization import encode
 
 # Casts and open pages together. journal/decisions/admission-queue.md has the memory of each.
-MAX_SESSION_COUNT = 5000
+# A one-core server among 200 serves about this many within a cast's deadline.
+MAX_SESSION_COUNT = 10_000
 MAX_PENDING_COUNT = 512
 MAX_CASTS_PER_VOTER = 3
 # An admission verifies proofs for over 1 ms, which must not delay the seated members for long.
 MAX_ADMISSIONS_PER_ITERATION = 8
 MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
-# Accepting a device takes a fifth of a ballot's CPU time, so this surplus costs a tenth of goodput.
-CONNECTIONS_PER_ADMISSION = 1.5
-# A refused device retries every few seconds, and four refusals can cost as much as accepting it.
-CONNECTIONS_PER_REFUSAL = 0.25
-REFUSAL_WINDOW_S = 2 * PEER_TIMEOUT_S
+# Seated members and earlier casts must still reach a full gateway.
 MIN_CONNECTION_RATE = 5.0
 # A shorter wait is a burst.
 MIN_BACKLOG_WAIT_S = 2 * PEER_TIMEOUT_S
@@ -60,7 +56,6 @@ class CastScheduler:
         load: LoadControl,
     ) -> None:
         self.evicted_count = 0
-        self.refusals = RateMeter(context.runtime, REFUSAL_WINDOW_S)
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
@@ -87,19 +82,18 @@ class CastScheduler:
         return is_queue_slow or self._driver.backlog.is_long
 
     def get_max_connection_rate(self) -> float:
-        """Return how many new connections a second leave the CPU to the admitted casts.
+        """Return how many new devices a second this gateway can keep.
 
-        Once the queue can replace every admitted cast, a connection only lengthens it. But a queued
-        device costs almost nothing, while the retries of refused ones can take the whole core.
-        See journal/decisions/surge-goodput.md and admission-at-the-limit.md.
+        A queued device costs almost nothing, while the retries of a refused one can cost more than
+        its handshake. So this depends on the free sessions, and never on the goodput.
+        See journal/decisions/overload-admission.md.
         """
         if self._load.is_shedding_voters() and self._placement.is_surging():
             return MIN_CONNECTION_RATE
         if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
-            return inf
-        rate = self._queue.estimate_rate(self._runtime.get_monotonic_s())
-        rate = max(CONNECTIONS_PER_ADMISSION * rate if rate < inf else 0.0, MIN_CONNECTION_RATE)
-        return rate + CONNECTIONS_PER_REFUSAL * self.refusals.get_rate()
+            return inf  # A new cast would soon be served, and so replaces an open page.
+        free_count = MAX_SESSION_COUNT - len(self._sessions)
+        return max(free_count / PEER_TIMEOUT_S, MIN_CONNECTION_RATE)
 
     def handle_cast(self, cast: Cast) -> None:
         """Answer, admit, queue or redirect the authenticated `cast`, or raise its refusal."""

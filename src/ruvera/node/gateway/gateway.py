@@ -145,10 +145,6 @@ class Gateway:
         """Return how many new device connections a second this gateway can afford."""
         return self._scheduler.get_max_connection_rate()
 
-    def record_refusal(self) -> None:
-        """Record that a device's connection exceeded `get_max_connection_rate`."""
-        self._scheduler.refusals.record_event()
-
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
@@ -235,9 +231,6 @@ class Gateway:
         with admission.end_on_refusal(self._context, session, frame.voter_index):
             admission.verify_open(context, clock, frame)
             is_current = session.state is State.WELCOME_BARRIER
-            if not is_current and (server := self.load.select_referral()) is not None:
-                session.redirect(server_index=server)
-                return
             may_refuse = not is_current and admission.may_welcome_refuse(context, clock, frame)
             if may_refuse or needs_receipt_barrier(context, frame.voter_index):
                 self._call_after_barrier(
@@ -253,6 +246,9 @@ class Gateway:
             self._idle.add_session(session, frame)
             if not self._availability.is_available():
                 session.redirect()
+            elif (server := self.load.select_referral()) is not None:
+                # The Welcome precedes this, since the device may reach no other server (K762).
+                session.redirect(server_index=server)
         self._scheduler.enforce_session_limit()
 
     def _handle_unconfirmed_open(self, session: Session, frame: frames.Open) -> None:
