@@ -28,3 +28,4 @@ A model's review of the design proposed two more rules. Neither was built; both 
 
 **Cost.** A gateway now records a queued cast's exclusive deposit at once, where a long queue deferred it. That concerns only casts that find no reserve or get no proof in time.
 Three voids among the twelve now cost every pending fallback, where a reserve for several sets lost only one set's.
+`tests/simulation/test_voided_reserve.py` shows that as a strict expected failure. Refusing a void after `t` checks would not help while the trustees are offline, since nobody else can check a share.

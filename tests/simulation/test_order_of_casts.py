@@ -4,6 +4,7 @@ import pytest
 
 from ruvera.client.voter import VoterClient
 from ruvera.node.coordinator.messages import ForwardReply, JoinsAttested
+from ruvera.node.coordinator.round import Round
 from ruvera.protocol import frames
 from ruvera.protocol.digests import compute_commitment_digest
 from tests.simulation.harness.device_socket import DeviceSocket
@@ -109,6 +110,25 @@ def test_cast_that_dealt_before_its_reservation_is_left_out(election, blocked_fr
     wait_for_receipts(election, others, timeout_s=5)
     assert election.ledger.subtotals[0].subtotal.cluster_id == deals[0].cluster_id
     assert_deposit_counts(election, proofs, later_device)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K930: only the coordinator orders casts"
+)
+def test_malicious_coordinator_counts_no_older_cast(election, blocked_frames, proofs, monkeypatch):
+    monkeypatch.setattr(Round, "is_cast_superseded", lambda *_: False)
+    record_messages(election, JoinsAttested, should_drop=lambda _: True)
+    deals = record_frames(election, frames.Deal)
+    earlier_device, _ = add_cast(election), election.add_devices(19, rtt_ms=70)
+    blocked_frames[earlier_device] = frames.Deposit
+    election.wait_until(lambda: len(deals) == 20, 5, "deals")
+    later_device = deposit_and_leave(election)
+    assert proofs[id(later_device.store)].is_sole_ballot
+    election.world.message_filters.pop()
+    election.world.run_for(5)
+    assert not finish_election(election)
+    if get_counted_digest(election) not in later_device.commitment_digests:
+        pytest.fail("the older cast has replaced the proven deposit")
 
 
 def test_reserved_cast_finishes_and_the_later_proof_says_so(election, blocked_frames, proofs):
