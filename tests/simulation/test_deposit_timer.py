@@ -84,6 +84,14 @@ def test_holder_attests_an_unexposed_fallback_only_beside_a_current_reserve(
     assert len(replies) == is_attested
 
 
+def test_late_deposit_does_not_unseat_a_connected_cast(election):
+    RawDevice(election, 1, election.create_hello(VOTER_INDEX))
+    device = RawDevice(election, 1, create_open(election, VOTER_INDEX))
+    device._socket._session.redirect()
+    device.send_frame(create_deposit(election))
+    assert election.world.hosts[1].program.gateway.deferred_deposit_count == 0
+
+
 def test_no_server_signs_the_certificate_without_a_reserve(standing_election):
     election = standing_election
     election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE - 1))

@@ -185,9 +185,12 @@ class Gateway:
                 self._driver.perform_actions(cast, cast.handle_reply(frame, data))
 
     def handle_late_deposit(self, deposit: frames.Deposit) -> None:
-        """Hold `deposit` if its voter has signed it. No cast vouches for it."""
+        """Hold an authentic `deposit`, unless it would unseat a connected cast of its voter."""
+        voter_index = deposit.public.join.header.voter_index
+        if voter_index in self._casts.by_voter:
+            return
         if admission.is_authentic_deposit(self._context, deposit):
-            self._driver.backlog.add_late_deposit(deposit.public.join.header.voter_index, deposit)
+            self._driver.backlog.add_late_deposit(voter_index, deposit)
 
     def _is_congested(self) -> bool:
         is_busy = self.load.is_event_loop_busy or self._context.loads.is_busy
