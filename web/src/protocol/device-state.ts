@@ -55,6 +55,9 @@ export type Attempt = z.output<typeof Attempt>;
  * that `is_exclusive` has made such a deposit or has failed to store its state, and never deals.
  * `earlier_deposit` is that of an ended cast. It may be the last copy of a deposit in the ledger.
  * `preceding_deposit_digest` names a deposit that is known to be older than the current cast.
+ *
+ * `spare_attempt` is a second join of the current cast's choice, which is never in a roster. The
+ * deal erases the first join's remainder, so after a reload only this one can become a fallback.
  */
 const DeviceState = z.object({
   version: z.literal(DEVICE_STATE_VERSION),
@@ -75,6 +78,7 @@ const DeviceState = z.object({
   is_exclusive: z._default(z.boolean(), false),
   earlier_deposit: z._default(z.nullable(Deposit), null),
   preceding_deposit_digest: z._default(z.nullable(Bytes32), null),
+  spare_attempt: z._default(z.nullable(Attempt), null),
 });
 export type DeviceState = z.output<typeof DeviceState>;
 
@@ -134,6 +138,7 @@ export function createDeviceState(manifestDigest: Uint8Array, voterIndex: number
     is_exclusive: false,
     earlier_deposit: null,
     preceding_deposit_digest: null,
+    spare_attempt: null,
   };
 }
 
@@ -169,7 +174,7 @@ export function eraseDeposits(state: DeviceState): void {
  */
 export function eraseCast(state: DeviceState): void {
   state.earlier_deposit ??= state.deposit;
-  state.cast_at_s = state.deposit = null;
+  state.cast_at_s = state.deposit = state.spare_attempt = null;
   if (!state.attempt?.seat) state.attempt = null;
 }
 

@@ -61,6 +61,8 @@ import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
+// One for the attempt, and one for the spare.
+const PREPARED_JOIN_COUNT = 2;
 
 /** The click that confirmed a choice, at `timeMs` by `performance.now`, and by `Date.now`. */
 export interface Confirmation {
@@ -80,7 +82,7 @@ export class Device {
   readonly #depositor: Depositor;
   readonly #tracker: StatusTracker;
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
-  #preparedJoin: PreparedJoin | null = null;
+  readonly #preparedJoins: PreparedJoin[] = [];
   #warmUpCount = 0;
   #responseTimeMs = 0;
   #busyNextFrameMs = 0;
@@ -159,7 +161,7 @@ export class Device {
 
   /** How long the part of the next join took that is already computed. */
   get preparationTimeMs(): number {
-    return this.#preparedJoin?.durationMs ?? 0;
+    return this.#preparedJoins[0]?.durationMs ?? 0;
   }
 
   /** The `castId` of the latest cast, which another tab may have confirmed. */
@@ -238,8 +240,12 @@ export class Device {
     const generator = this.#pendingGenerators.shift();
     if (generator) {
       getWindowTable(generator);
-    } else if (this.#election && !this.#preparedJoin && !this.#state.attempt) {
-      this.#preparedJoin = await prepareJoin(this.#election, this.credential.voterIndex);
+    } else if (
+      this.#election &&
+      this.#preparedJoins.length < PREPARED_JOIN_COUNT &&
+      !this.#state.attempt
+    ) {
+      this.#preparedJoins.push(await prepareJoin(this.#election, this.credential.voterIndex));
     } else if (this.#election && !this.#depositor.prepared && !this.#state.deposit) {
       this.#depositor.prepareDeposit(this.#election);
     } else if (this.#election && this.#warmUpCount < WARM_UP_COUNT && !this.isActive) {
@@ -320,8 +326,8 @@ export class Device {
 
   /** Returns when the driver calls `sendDeposit`, or null. Any step can change that. */
   getDepositDelayMs(): number | null {
-    const { attempt, deposit } = this.#state;
-    const hasBallot = deposit !== null || !attempt?.seat || this.#tracker.slotValues !== null;
+    const { attempt, deposit, spare_attempt } = this.#state;
+    const hasBallot = deposit ?? spare_attempt ?? this.#tracker.slotValues ?? !attempt?.seat;
     if (!hasBallot || !this.canBuildHello) return null;
     return this.#depositor.getDelayMs(this.getCastDurationMs());
   }
@@ -478,18 +484,42 @@ export class Device {
     return { state: encodeDeviceState(this.#state), nextFrameMs };
   }
 
-  /** Creates a join if there is none, and the election key and the choice are known. */
+  /** Creates a join and its spare if there are none, and the key and the choice are known. */
   async #startAttempt(): Promise<void> {
-    if (this.#election) this.#state.attempt ??= await this.#createAttempt(this.#election);
+    const [state, election] = [this.#state, this.#election];
+    if (!election) return;
+    state.attempt ??= await this.#createAttempt(election);
+    if (canDeal(state)) state.spare_attempt ??= await this.#sealChoice(election);
   }
 
-  /** Returns a new join, or null if the choice is not known. */
+  /** Returns the next join, or null if the choice is not known. */
   async #createAttempt(election: ElectionContext): Promise<Attempt | null> {
+    const attempt = await this.#sealChoice(election);
+    if (attempt) this.#state.attempt_count += 1;
+    return attempt;
+  }
+
+  /** Returns the spare as the next join. Only its fallback, if any, has been sent before. */
+  async #activateSpare(): Promise<Attempt | null> {
+    const state = this.#state;
+    if (state.spare_attempt?.encryptedSecrets.length) {
+      state.spare_attempt = await replaceExchangeKey(
+        this.manifest,
+        this.credential,
+        state.spare_attempt,
+        state.attempt_count++,
+      );
+    }
+    return state.spare_attempt;
+  }
+
+  /** Returns a new join, which states an exposure if the state has an attempt. */
+  async #sealChoice(election: ElectionContext): Promise<Attempt | null> {
     const { manifest, credential } = this;
     const state = this.#state;
     if (this.#tracker.slotValues === null) return null;
-    const prepared = this.#preparedJoin ?? (await prepareJoin(election, credential.voterIndex));
-    this.#preparedJoin = null;
+    const prepared =
+      this.#preparedJoins.shift() ?? (await prepareJoin(election, credential.voterIndex));
     const attempt = await createAttempt(
       manifest,
       credential,
@@ -497,7 +527,6 @@ export class Device {
       prepared,
       this.#tracker.slotValues,
     );
-    state.attempt_count += 1;
     const digest = computeCommitmentDigest(attempt.join.ballot);
     this.#tracker.sealedAtMs.set(bytesToHex(digest), Date.now());
     state.cast_digests.push(digest);
@@ -535,7 +564,7 @@ export class Device {
     return { state: encodeDeviceState(state), frame: this.#depositor.selectUnsent(state.deposit) };
   }
 
-  /** Stores the cast's deposit, unless the device has dealt and has no choice. */
+  /** Stores the cast's deposit, unless the device has dealt and has no other join. */
   async #createDeposit(
     election: ElectionContext,
     attempt: Attempt,
@@ -543,8 +572,10 @@ export class Device {
   ): Promise<void> {
     const isExclusive = this.#depositor.isExclusiveDue(this.#state, attempt, isExclusiveRequested);
     // The deal has erased the remainder of its join, which may also have an earlier choice.
-    const undealt = attempt.seat ? await this.#createAttempt(election) : attempt;
+    const spare = attempt.seat && (await this.#activateSpare());
+    const undealt = attempt.seat ? (spare ?? (await this.#createAttempt(election))) : attempt;
     if (undealt) await this.#depositor.storeDeposit(election, this.#state, undealt, isExclusive);
+    if (spare) spare.encryptedSecrets = EMPTY_BYTES;
   }
 
   /**
@@ -559,7 +590,7 @@ export class Device {
     if (!isUnneeded || !this.isActive || !attempt || !this.#election) return false;
     if (!this.#tracker.slotValues && attempt.encryptedSecrets.length === 0) return false;
     if (!deposit) await this.#createDeposit(this.#election, attempt, true);
-    this.#tracker.slotValues = null;
+    this.#tracker.slotValues = this.#state.spare_attempt = null;
     attempt.encryptedSecrets = EMPTY_BYTES;
     return true;
   }
@@ -616,8 +647,14 @@ export class Device {
     const isExposed = await isExposedBy(state.voter_index, seat, entry, frame.certificate);
     state.exposure_count += Number(isExposed);
     state.attempt = null;
-    if (this.#tracker.slotValues === null) return this.#tracker.finishCast("no_receipt");
     await this.#startAttempt();
+    if (this.#tracker.slotValues === null) {
+      const spare = await this.#activateSpare();
+      if (!spare) return this.#tracker.finishCast("no_receipt");
+      // No further spare can follow, so the cast continues with a fallback instead of a seat.
+      state.exposure_count = Math.max(state.exposure_count, spare.join.header.exposureCount);
+      [state.attempt, state.spare_attempt] = [spare, null];
+    }
     if (mayBeGatewayFault(state.voter_index, entry)) {
       return { state: encodeDeviceState(state), retryAfterMs: 0 };
     }

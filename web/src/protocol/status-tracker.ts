@@ -150,7 +150,7 @@ export class StatusTracker {
     state.cast_digests = isFromThisCast ? [details.commitmentDigest] : [];
     if (receipt !== state.receipt) state.receipt_at_s = Date.now() / 1000;
     state.receipt = receipt;
-    state.attempt = state.cast_at_s = this.slotValues = null;
+    state.attempt = state.spare_attempt = state.cast_at_s = this.slotValues = null;
     eraseDeposits(state);
     this.isActive = false;
     const reason = isFromThisCast ? "saved" : "already_voted";

@@ -7,10 +7,12 @@ import {
   checkScreen,
   clickButton,
   confirmOwner,
+  joinLobby,
   openDevice,
   prependWorkerSource,
   readStoredStates,
   reviewChoice,
+  waitForGateway,
   waitForHeading,
 } from "../support/browser.ts";
 import { CLUSTER_SIZE, RESERVE_SIZE, startElection, startSuite } from "../support/election.ts";
@@ -175,6 +177,40 @@ test("a member with a fallback deposit is in the first cluster of 19 later membe
   const [firstSubtotal] = await ownElection.callController<number[][]>("list_subtotals");
   expect(firstSubtotal).toContain(voter.index);
   expect(await ownElection.countBallots(voter.index)).toBe(1);
+});
+
+test("L18: a reloaded page whose cluster excludes it is deposited", async () => {
+  const ownElection = await startElection({ mode: "deposits" });
+  onTestFinished(ownElection.stop);
+  const indexes = Array.from({ length: RESERVE_SIZE }, () => ownElection.allocateVoter().index);
+  await ownElection.callController("deposit_ballots", indexes, 0);
+  await ownElection.callController("hide_slowness");
+  const page = await openDevice(browser);
+  // No deal arrives, and no deposit before the exclusion.
+  await prependWorkerSource(
+    page,
+    `const hasTag = (data, tag) => new TextDecoder().decode(data.slice(2)).startsWith(tag);
+    self.WebSocket = class extends WebSocket {
+      constructor(url) {
+        super(url);
+        this.addEventListener("message", ({ data }) => {
+          self.isExcluded ||= hasTag(data, "excluded");
+        });
+      }
+      send(data) {
+        if (self.isExcluded || !(hasTag(data, "deal") || hasTag(data, "deposit"))) super.send(data);
+      }
+    };`,
+  );
+  const voter = ownElection.allocateVoter();
+  await joinLobby(page, voter.link);
+  await Promise.all([waitForGateway(page), page.reload()]);
+  await ownElection.castPythonBallots(MIN_ROSTER_SIZE + 2);
+  await confirmOwner(page, voter.code);
+  await waitForHeading(page, DEPOSITED);
+  expect(await readStoredStates(page)).toMatchObject([
+    { is_exclusive: false, exposure_count: 1, deposit_count: 1, spare_attempt: null },
+  ]);
 });
 
 test.for([

@@ -18,12 +18,16 @@ import {
 } from "../../src/crypto/sharing.ts";
 import { verifySignature } from "../../src/crypto/signing.ts";
 import { computeDepositDigest } from "../../src/protocol/deposit.ts";
-import { decodeDeviceState, minimizeDeviceState } from "../../src/protocol/device-state.ts";
+import {
+  decodeDeviceState,
+  encodeDeviceState,
+  minimizeDeviceState,
+} from "../../src/protocol/device-state.ts";
 import { Device } from "../../src/protocol/device.ts";
-import { computeJoinId } from "../../src/protocol/digests.ts";
+import { computeCommitmentDigest, computeJoinId } from "../../src/protocol/digests.ts";
 import { Deposit } from "../../src/protocol/frames.ts";
 import { decodeMessage } from "../../src/serialization.ts";
-import { depositElection, getDeviceVector, vectors } from "../support/vectors.ts";
+import { depositElection, getDeviceVector, peerElection, vectors } from "../support/vectors.ts";
 
 const { manifest, election, credential } = depositElection;
 
@@ -186,11 +190,56 @@ test("a seated page makes a valid fallback from a new join", async () => {
   expect(deposit.public.join.ballot.sealedPad).not.toEqual(attempt?.join.ballot.sealedPad);
 });
 
-test.fails("L18: a page that is reloaded after its deal makes a fallback", async () => {
-  const device = new Device(manifest, credential, election);
-  device.load(getDeviceVector("seated request").state);
+/** Returns a device that has lost the choice of its cast, and has the seat in the vector `name`. */
+async function reloadSeatedDevice(name: string) {
+  vi.spyOn(Date, "now").mockReturnValue(1000 * manifest.opensAtS);
+  const { state, frame } = getDeviceVector(name);
+  const context = name === "seated request" ? depositElection : peerElection;
+  const [first, device] = [0, 1].map(
+    () => new Device(context.manifest, context.credential, context.election),
+  ) as [Device, Device];
+  first.load(null);
+  const { state: castState = new Uint8Array() } = await first.cast([[2]]);
+  const { attempt, attempt_count } = decodeDeviceState(state);
+  device.load(encodeDeviceState({ ...decodeDeviceState(castState), attempt, attempt_count }));
   device.resume();
-  await requestDeposit(device);
+  return { device, frame, seatedJoin: attempt?.join };
+}
+
+test("L18: a page that is reloaded after its deal makes a fallback", async () => {
+  const { device, seatedJoin } = await reloadSeatedDevice("seated request");
+  await device.buildHello(0);
+  expect(device.getDepositDelayMs()).not.toBeNull();
+  const { deposit, state } = await requestDeposit(device);
+  await verifyDeposit(deposit);
+  const { header, ballot } = deposit.public.join;
+  expect([deposit.public.isExclusive, header.exposureCount]).toEqual([false, 1]);
+  expect(ballot.sealedPad).not.toEqual(seatedJoin?.ballot.sealedPad);
+  expect(device.castDigests).toContainEqual(computeCommitmentDigest(ballot));
+  expect(decodeDeviceState(state).spare_attempt?.encryptedSecrets).toHaveLength(0);
+});
+
+test.each([false, true])(
+  "L18: a reloaded page whose cluster fails continues with a fallback (sent before: %s)",
+  async (isSent) => {
+    const { device, frame } = await reloadSeatedDevice("exclusion after the choice was erased");
+    await device.buildHello(0);
+    const earlier = isSent ? (await device.sendDeposit()).frame : null;
+    expect((await device.handleFrame(frame)).result).toBeUndefined();
+    const hello = await device.buildHello(0);
+    expect(hello).toMatchObject({ clusterId: null, join: { header: { exposureCount: 1 } } });
+    const { frame: deposit } = await device.sendDeposit();
+    expect(deposit).toMatchObject({
+      public: { isExclusive: false, join: hello.tag === "hello" && hello.join },
+    });
+    if (earlier) expect(deposit).toEqual(earlier);
+  },
+);
+
+test("the end of a cast erases its spare join", async () => {
+  const { device } = await reloadSeatedDevice("seated request");
+  const { state = new Uint8Array() } = device.endCast();
+  expect(decodeDeviceState(state).spare_attempt).toBeNull();
 });
 
 test.each([
