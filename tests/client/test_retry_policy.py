@@ -70,6 +70,12 @@ def test_queued_cast_that_no_other_server_accepts_keeps_its_gateway(network, cre
     assert result.receipt and len(network.connections) <= 12
 
 
+@pytest.mark.parametrize("reason", [frames.WaitReason.QUEUED, frames.WaitReason.SET])
+def test_waiting_cast_changes_its_gateway_once(network, reason):
+    network.cast_ballot(lambda _: MockConnection([frames.Waiting(2000, False, reason)] * 600, 0.5))
+    assert sum(bool(connection.sent) for connection in network.connections) == 2
+
+
 @UNANSWERED
 @pytest.mark.parametrize("outage_s", [10, 60, 120, 200, 260, 278])
 def test_cast_outlasts_an_outage_that_ends_before_its_deadline(

@@ -99,7 +99,7 @@ class GatewayLink:
         if self.gateway is not None:
             if reason is WaitReason.LOBBY:
                 self.retry_policy.record_progress()  # The gateway has admitted the cast.
-            if reason is WaitReason.QUEUED:
+            if reason in (WaitReason.QUEUED, WaitReason.SET):  # Neither is faster elsewhere.
                 self._was_queued = True
                 if not self._was_referred:
                     self._queueing_servers.add(self.gateway.server.name)

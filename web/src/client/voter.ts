@@ -324,7 +324,9 @@ export class VoterClient {
       const remainingMs = device.getTimeUntilGraceEndMs();
       link.isGatewayBusy = device.isGatewayBusy;
       link.queuedTimeoutMs = computeQueuedTimeoutMs(remainingMs, link.progressTimeoutMs);
-      link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, step.waitReason === "queued");
+      // Neither wait is shorter on another gateway.
+      const isQueued = step.waitReason === "queued" || step.waitReason === "set";
+      link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, isQueued);
       if (step.waitReason === "lobby") link.retryPolicy.recordProgress(); // The gateway has admitted the cast.
       if (step.waitReason === "queued" && !device.isActive) this.#onQueued?.();
       this.#reportProgress(true, step.waitReason);

@@ -582,3 +582,17 @@ test("deposits by its own timer, once, on a gateway that only states a queue", a
   sockets[0]?.deliverFrame(COUNTED);
   expect(await waitForResult(result)).toHaveProperty("receipt");
 });
+
+test.each(["queued", "set"])("a cast that waits (%s) changes its gateway once", async (reason) => {
+  getReply = (tag) => (tag === "open" ? WELCOME : undefined);
+  await loadClient();
+  await client.open();
+  const result = client.cast([[1]], options);
+  while (Date.now() < CAST_TIMEOUT_MS - 10_000) {
+    for (const socket of sockets)
+      socket.deliverFrame(encode(["waiting", 5000, false, reason, 1250]));
+    await waitForResult(sleep(1000), 500);
+  }
+  expect(listSentTags().filter((tags) => tags.includes("hello"))).toHaveLength(2);
+  await waitForResult(result, 1000);
+});
