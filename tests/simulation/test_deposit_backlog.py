@@ -72,12 +72,11 @@ def test_member_of_a_stalled_cluster_deposits_after_two_seconds_in_excess_traffi
         should_drop=lambda item: isinstance(frames.decode_device_frame(item.frame), frames.Release),
     )
     deposits = record_frames(election, frames.Deposit)
-    with restrict_gateways(election, [1]):
-        election.add_devices(40, rtt_ms=40.0)
-        for duration_s, expected_count in [(1.9, 0), (0.4, 40)]:
-            election.world.run_for(duration_s)
-            assert len(deposits) == expected_count
-    assert all(item.public.join.header.exposure_count for item in deposits)
+    election.add_devices(100, rtt_ms=40.0)
+    for duration_s, expected_count in [(1.9, 0), (0.4, 100)]:
+        election.world.run_for(duration_s)
+        assert len(deposits) == expected_count
+    assert sum(item.public.join.header.exposure_count for item in deposits) >= 20
 
 
 @pytest.mark.parametrize("is_stalled", [False, True])
@@ -145,6 +144,7 @@ def test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count(electio
 @pytest.mark.usefixtures("full_reserve")
 @pytest.mark.parametrize("stays_congested", [False, True])
 def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_congested):
+    deposits = record_frames(election, frames.Deposit)
     with monkeypatch.context() as patch:
         limit_capacity(election, patch, 0)
         election.wait_for_devices(election.add_leaving_devices(20, spread_s=1, rtt_ms=70.0))
@@ -152,7 +152,9 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
         assert count_recorded_fallbacks(election) == 0
     set_event_loop_lag(election, 0.05 * stays_congested)
     election.world.run_for(3)
-    assert count_recorded_fallbacks(election) == (0 if stays_congested else 20)
+    # Both gateways of a cast that has moved have its deposit, and the ledger skips the second.
+    assert election.get_state().deposits.recorded_count == RESERVE_SIZE + 20 * (not stays_congested)
+    assert count_recorded_fallbacks(election) <= (0 if stays_congested else len(deposits))
     assert not finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + 20
 

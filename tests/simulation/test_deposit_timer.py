@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.gateway.cast_deposit import FALLBACK_TIMEOUT_S
+from ruvera.node.gateway.cast_scheduler import MAX_ADMITTED_WITHOUT_RESERVE
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.node.reserve_prover import ReserveRequest, ReserveStatement
 from ruvera.protocol import frames
@@ -123,6 +124,24 @@ def test_fallback_is_upgraded_if_no_holder_can_confirm_its_commits(election, mon
     (device,) = election.add_devices(1, rtt_ms=70.0)
     election.wait_until(lambda: device.deposit_s, FALLBACK_TIMEOUT_S + 4, "proof")
     assert election.get_state().deposits.get_deposit(device.row.voter_index).is_exclusive
+
+
+def test_gateway_admits_few_casts_until_the_reserve_exists(standing_election):
+    """Verifying all of a rush delayed the reserve, so that every member deposited exclusively."""
+    election = standing_election
+    devices = election.add_devices(112, rtt_ms=20.0)
+    election.world.run_for(0.1)
+    gateways = [node.gateway for node in election.list_honest_nodes()]
+    assert max(len(x._casts.admitted) for x in gateways) == MAX_ADMITTED_WITHOUT_RESERVE
+    election.world.run_for(4)
+    assert election.get_state().deposits.pending.exclusive_count == RESERVE_SIZE
+    assert sum(device.has_receipt for device in devices) == 100
+
+
+def test_overdue_device_without_a_certificate_gets_a_request_at_once(standing_election):
+    hello = standing_election.create_hello(VOTER_INDEX)
+    hello = replace(hello, earlier_wait_ms=2800, needs_reserve_certificate=True)
+    assert RawDevice(standing_election, 1, hello).received[0] == frames.DepositRequest(True)
 
 
 def test_queued_casts_get_the_certificate_once_the_reserve_exists(standing_election, monkeypatch):

@@ -1,4 +1,4 @@
-"""A gateway records a requested deposit that crosses the end of its cast (K571)."""
+"""A gateway records a deposit that crosses the end of its cast (K571)."""
 
 from unittest.mock import patch
 
@@ -31,7 +31,7 @@ def close_socket():
 
 
 def connect_device(election, wait_s=2.2):
-    """Return a casting device and its session. After 2 s, it has a request for a deposit."""
+    """Return a casting device and its session."""
     device = RawDevice(election, GATEWAY, election.create_hello(VOTER_INDEX))
     election.world.run_for(wait_s)
     return device, device._socket._session
@@ -54,13 +54,8 @@ def test_deposit_that_crosses_the_end_of_its_cast_is_recorded(election, end_cast
     election.wait_until(lambda: election.get_state().has_deposit(VOTER_INDEX), 3, "deposit")
 
 
-@pytest.mark.parametrize(
-    ("wait_s", "voter_index"),
-    [(0.5, VOTER_INDEX), (2.2, VOTER_INDEX + 1)],
-    ids=["unrequested", "another_voter"],
-)
-def test_other_late_deposit_is_ignored(election, wait_s, voter_index):
-    device, session = connect_device(election, wait_s)
+def test_late_deposit_of_another_voter_is_ignored(election):
+    (device, session), voter_index = connect_device(election), VOTER_INDEX + 1
     session.redirect()
     device.send_frame(create_deposit(election, voter_index))
     election.world.run_for(5)

@@ -13,8 +13,6 @@ from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, create_open
 from tests.simulation.harness.observers import list_entries
 from tests.simulation.harness.scenarios import (
-    MissedConditionError,
-    expect_missed_condition,
     recover_quorum,
 )
 from tests.support.elections import ELECTION_ID
@@ -28,7 +26,6 @@ def election():
         yield election
 
 
-@expect_missed_condition("K851: four members make a fallback deposit beside their deal")
 def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(election):
     recover_quorum(election)
     devices = election.add_devices(20)
@@ -39,8 +36,7 @@ def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(electio
     wait_for_receipts(election, devices, timeout_s=60)
     assert not list_entries(election, ClusterAborted)
     assert len(list_entries(election, ClusterOpened)) == len(election.privacy.clusters) == 1
-    if {len(device.commitment_digests) for device in devices} != {1}:
-        raise MissedConditionError("a device has made a second commitment")
+    assert {len(device.commitment_digests) for device in devices} == {1}
 
 
 @pytest.mark.parametrize("first_frame", ["open", "hello"])

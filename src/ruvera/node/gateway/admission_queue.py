@@ -51,6 +51,10 @@ class AdmissionQueue:
         self._pop_times_s.append(now_s)
         return self._casts[0]
 
+    def get_first(self) -> Cast:
+        """Return the cast that would be served next."""
+        return self._casts[0]
+
     def get_last(self) -> Cast:
         """Return the cast that would be served last."""
         return self._casts[-1]

@@ -7,6 +7,7 @@ last. A full gateway evicts in the opposite order, but first the devices that on
 from functools import partial
 from math import inf
 
+from ruvera.election.limits import RESERVE_SIZE
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway import admission
 from ruvera.node.gateway.actions import Action
@@ -36,6 +37,9 @@ MAX_CASTS_PER_VOTER = 3
 # An admission verifies proofs for over 1 ms, which must not delay the seated members for long.
 MAX_ADMISSIONS_PER_ITERATION = 8
 MAX_RETRY_DELAY_S = ROUND_TIMEOUT_S
+# No cast gets a seat before the reserve exists. Verifying more would delay its commit, until which
+# every deposit is exclusive. See journal/decisions/device-timer.md.
+MAX_ADMITTED_WITHOUT_RESERVE = RESERVE_SIZE // 2
 # Seated members and earlier casts must still reach a full gateway.
 MIN_CONNECTION_RATE = 5.0
 # A shorter wait is a burst.
@@ -107,7 +111,11 @@ class CastScheduler:
             session.redirect(frames.MAX_BACKOFF_S)
         elif not self._availability.is_available():
             self._hold_or_redirect(cast)
-        elif cast.has_seat() or cast.deposit.should_wait_for_set() or not self.is_overloaded:
+        elif (
+            cast.has_seat()
+            or cast.deposit.should_wait_for_set()
+            or (not self._queue and self._admits_cast(cast))
+        ):
             self._admit_cast(cast)
         elif self._load.is_shedding_voters():
             session.redirect()
@@ -157,6 +165,13 @@ class CastScheduler:
         """Return whether an outage has stalled the cluster of `cast` for MIN_CLUSTER_AGE_S."""
         stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
         return stalled_s >= MIN_CLUSTER_AGE_S
+
+    def _admits_cast(self, cast: Cast) -> bool:
+        admitted_count = len(self._admitted)
+        return self._load.limit.admits_voter(admitted_count) and (
+            admitted_count < MAX_ADMITTED_WITHOUT_RESERVE
+            or not self._context.state.is_needed_for_reserve(cast.voter_index)
+        )
 
     def _may_be_replay(self, cast: Cast) -> bool:
         """Return whether the voter has another cast here, or has already missed a cluster."""
@@ -225,7 +240,7 @@ class CastScheduler:
             return
         now_s = self._runtime.get_monotonic_s()
         for _ in range(MAX_ADMISSIONS_PER_ITERATION):
-            if not self._queue or not self._load.limit.admits_voter(len(self._admitted)):
+            if not self._queue or not self._admits_cast(self._queue.get_first()):
                 return
             cast = self._queue.serve_first(now_s)
             with admission.end_on_refusal(self._context, cast.session, cast.voter_index):

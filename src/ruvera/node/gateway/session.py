@@ -74,6 +74,7 @@ class Session:
         self._heartbeat_due_s = self._timeout_s = inf
         self._is_deposit_awaited = False
         self._early_deposit: frames.Deposit | None = None
+        self._voter_index: int | None = None
         self._expect_hello()
 
     @property
@@ -108,9 +109,10 @@ class Session:
             self._stop_awaiting_deposit()
             return
         if isinstance(frame, frames.Deposit):
+            is_own = frame.public.join.header.voter_index == self._voter_index
             if self.state is State.HELLO_BARRIER:
                 self._early_deposit = frame
-            elif self._is_deposit_awaited and self.state in _AFTER_CAST:
+            elif self._is_deposit_awaited and self.state in _AFTER_CAST and is_own:
                 self._owner.handle_late_deposit(frame)
             self._stop_awaiting_deposit()
         if self.state is State.CLOSED:
@@ -220,7 +222,10 @@ class Session:
         if isinstance(frame, frames.Hello):
             self._hello_count += 1
             self._frame_budget += 1
+            self._voter_index = frame.join.header.voter_index
             self.await_deposit()
+        else:
+            self._voter_index = frame.voter_index
         if self._hello_count > MAX_HELLO_COUNT:
             self.redirect()
             return
