@@ -11,6 +11,7 @@ from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.deposits.recorder import MAX_OPEN_BATCH_COUNT
 from ruvera.node.gateway import deposit_backlog
 from ruvera.node.gateway.concurrency_limit import MIN_LIMIT
+from ruvera.node.lifecycle.ticker import RESERVED_GRACE_S
 from ruvera.node.lobby import traffic
 from ruvera.node.lobby.messages import SubmitTickets
 from ruvera.protocol import frames
@@ -104,7 +105,7 @@ def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, m
 
 
 @pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(("voter_rate", "expected_count"), [(0, 4), (150, 24)])
+@pytest.mark.parametrize(("voter_rate", "expected_count"), [(0, 2), (150, 24)])
 def test_loaded_gateways_budget_follows_the_seated_casts(
     election, monkeypatch, voter_rate, expected_count
 ):
@@ -124,13 +125,28 @@ def test_departed_members_share_the_budget_after_the_connected_ones(election):
     for device in send_fallbacks(election, range(100, 120)):
         device.answers_heartbeats = False
     election.world.run_for(30)
-    connected_devices = send_fallbacks(election, range(120, 124))
+    connected_devices = send_fallbacks(election, range(120, 122))
     cpu_shares[1] = 0.5
     election.world.run_for(3)
     assert count_recorded_fallbacks(election) == len(connected_devices)
-    assert all(map(election.get_state().has_deposit, range(120, 124)))
+    assert all(map(election.get_state().has_deposit, range(120, 122)))
     election.world.run_for(110)
-    assert count_recorded_fallbacks(election) == 24
+    assert count_recorded_fallbacks(election) == 22
+
+
+@pytest.mark.usefixtures("full_reserve")
+def test_congested_gateway_leaves_connected_members_to_peers_until_the_grace_ends(election):
+    set_event_loop_lag(election, 0.05)
+    for device in send_fallbacks(election, range(100, 110)):
+        device.answers_heartbeats = False
+    send_fallbacks(election, range(110, 130))
+    election.world.run_for(20)
+    election.schedule_close(1)
+    clock = election.world.hosts[1].program.clock
+    election.wait_until(lambda: clock.get_remaining_grace_s() <= RESERVED_GRACE_S + 1, 60, "grace")
+    assert count_recorded_fallbacks(election) == 10
+    election.world.run_for(3)
+    assert count_recorded_fallbacks(election) == 30
 
 
 @pytest.mark.usefixtures("full_reserve")
