@@ -190,7 +190,7 @@ def dial_with_delays(network, connector, server_count, delays_s):
             iter(network.ledger.manifest.servers[:server_count])
         )
 
-    policy = RetryPolicy(1.0, lambda: CAST_TIMEOUT_S, lambda: 0.5)
+    policy = RetryPolicy(server_count, 1.0, lambda: CAST_TIMEOUT_S, lambda: 0.5)
     policy.record_unanswered_failure = iter(delays_s).__next__
     with pytest.raises(UnreachableError):
         network.run_coroutine(dial_servers())
@@ -305,8 +305,8 @@ def test_hedges_that_are_reset_together_cost_one_backoff(network):
         raise ConnectionResetError
 
     start_times_s = []
-    dial_with_delays(network, reset_connection, 5, [2, 8, 20, 20, 20])
-    assert start_times_s == pytest.approx([0, 1, 3.5, 8.5, 10.5])
+    dial_with_delays(network, reset_connection, 5, [4, 8, 20, 20, 20])
+    assert start_times_s == pytest.approx([0, 1, 3.5, 6.5, 10.5])
 
 
 def test_lagging_event_loop_delays_the_hedge(network):

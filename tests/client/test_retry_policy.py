@@ -37,7 +37,9 @@ def network(ledger):
 
 @pytest.mark.parametrize("vector", VECTORS, ids=itemgetter("name"))
 def test_policy_follows_the_shared_vector(vector):
-    policy = RetryPolicy(1.0, lambda: vector["remainingS"], lambda: vector["jitter"])
+    policy = RetryPolicy(
+        vector["serverCount"], 1.0, lambda: vector["remainingS"], lambda: vector["jitter"]
+    )
 
     def record_hedge():
         delay_s = policy.compute_hedge_delay_s()
@@ -58,8 +60,9 @@ def test_policy_follows_the_shared_vector(vector):
 def test_unanswered_cast_makes_a_bounded_number_of_attempts(network, create_unanswered):
     assert network.cast_ballot(lambda _: create_unanswered()).reason == "no_receipt"
     assert network.clock.now_s == pytest.approx(CAST_TIMEOUT_S)
-    assert sum(connection.start_s < 180 for connection in network.connections) <= 8
-    assert len(network.connections) <= 16
+    sweep_size = 0 if network.connections[0].connect_error else len(network.ledger.manifest.servers)
+    assert sum(connection.start_s < 180 for connection in network.connections) <= 8 + sweep_size
+    assert len(network.connections) <= 16 + sweep_size
 
 
 @UNANSWERED
@@ -67,7 +70,8 @@ def test_queued_cast_that_no_other_server_accepts_keeps_its_gateway(network, cre
     heartbeats = [frames.Waiting(2000, False, frames.WaitReason.QUEUED)] * 250
     gateway = MockConnection([*heartbeats, network.counted], 1)
     result = network.cast_ballot(lambda _: create_unanswered() if network.connections else gateway)
-    assert result.receipt and len(network.connections) <= 12
+    sweep_size = 0 if network.connections[1].connect_error else len(network.ledger.manifest.servers)
+    assert result.receipt and len(network.connections) <= 12 + sweep_size
 
 
 @pytest.mark.parametrize("reason", [frames.WaitReason.QUEUED, frames.WaitReason.SET])

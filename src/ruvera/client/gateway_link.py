@@ -2,14 +2,14 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import chain
 from math import inf
 from random import Random
 from typing import Any
 
 from ruvera.client.dialer import Dialer, Gateway, close_gateway
-from ruvera.client.failover import HEDGE_DELAY_S, cancel_tasks
+from ruvera.client.failover import cancel_tasks
 from ruvera.client.retry_policy import RetryPolicy
 from ruvera.client.transport import Connector
 from ruvera.election.manifest import ServerInfo
@@ -62,10 +62,10 @@ class GatewayLink:
         servers: Iterator[ServerInfo],
         connector: Connector,
         rng: Random,
-        get_remaining_s: Callable[[], float],
+        retry_policy: RetryPolicy,
     ) -> None:
         self.gateway: Gateway | None = None
-        self.retry_policy = RetryPolicy(HEDGE_DELAY_S, get_remaining_s, rng.random)
+        self.retry_policy = retry_policy
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
         self.is_gateway_busy = False

@@ -19,6 +19,7 @@ from ruvera.client.gateway_link import (
     compute_progress_timeout_s,
     compute_queued_timeout_s,
 )
+from ruvera.client.retry_policy import RetryPolicy
 from ruvera.client.rollback import commit_report
 from ruvera.client.state_store import StateStore, load_state
 from ruvera.client.state_writer import StateWriter
@@ -237,8 +238,10 @@ class VoterClient:
         region = None if self.device.has_failed_cast else self._region
         servers = iterate_servers(self._manifest, region, self._rng)
         idle_deadline_s = asyncio.get_running_loop().time() + IDLE_TIMEOUT_S
-        link = GatewayLink(servers, self._connector, self._rng, self._get_remaining_s)
-        async with aclosing(link):
+        policy = RetryPolicy(
+            len(self._manifest.servers), HEDGE_DELAY_S, self._get_remaining_s, self._rng.random
+        )
+        async with aclosing(GatewayLink(servers, self._connector, self._rng, policy)) as link:
             self._link = link
             while True:
                 await self._wait_until_durable()

@@ -2,10 +2,11 @@
 
 import { getItem } from "../arrays.ts";
 import type { Server } from "../election/manifest.ts";
-import { computeBackoffMs, HEDGE_DELAY_FACTOR, MAX_HEDGE_DELAY_MS } from "./retry-policy.ts";
+import { computeBackoffMs, HEDGE_DELAY_FACTOR } from "./retry-policy.ts";
 import { sleep } from "./timers.ts";
 
 export const HEDGE_DELAY_MS = 1000;
+const MAX_HEDGE_DELAY_MS = 5000;
 const MAX_HEDGED_REQUESTS = 8;
 
 /** Every server that was tried failed to answer. */
@@ -17,11 +18,13 @@ function generateIndex(length: number): number {
 
 /** Cycles through the servers, each from another region: failures correlate within a region. */
 export class ServerRotation {
+  readonly serverCount: number;
   readonly #regions: Server[][];
   #index = generateIndex(2 ** 30);
 
   constructor(servers: readonly Server[]) {
     const regionIndexes = [...new Set(servers.map((server) => server.region))];
+    this.serverCount = servers.length;
     this.#regions = [];
     for (const region of regionIndexes) {
       // A random order spreads the voters of a lost region over all the others.

@@ -71,7 +71,11 @@ export class GatewayLink {
     getFirstFrame: () => Uint8Array | null,
     getRemainingMs: () => number,
   ) {
-    this.retryPolicy = new RetryPolicy(CONNECT_HEDGE_DELAY_MS, getRemainingMs);
+    this.retryPolicy = new RetryPolicy(
+      rotation.serverCount,
+      CONNECT_HEDGE_DELAY_MS,
+      getRemainingMs,
+    );
     this.#dialer = new Dialer(rotation, this.retryPolicy, (server, signal) =>
       Connection.open(this.#preferredServers.pop() ?? server, signal, getFirstFrame()),
     );

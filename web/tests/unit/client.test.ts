@@ -52,7 +52,7 @@ describe("ServerRotation", () => {
 });
 
 test("RetryPolicy retries at once, then waits a bounded time, and honours retry-after", () => {
-  const backoff = new RetryPolicy(1000, () => 0);
+  const backoff = new RetryPolicy(5, 1000, () => 0);
   const delaysMs = Array.from({ length: 2000 }, () => backoff.recordFailure(0));
   expect(delaysMs.slice(0, 3)).toEqual([0, 0, 0]);
   expect(Math.min(...delaysMs.slice(3))).toBeGreaterThanOrEqual(250);

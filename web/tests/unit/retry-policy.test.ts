@@ -27,20 +27,23 @@ afterEach(() => {
   vi.useRealTimers();
 });
 
-test.for(vectors)("follows the shared vector: $name", ({ remainingS, jitter, delaysS }) => {
-  vi.spyOn(Math, "random").mockReturnValue(jitter);
-  const policy = new RetryPolicy(1000, () => 1000 * remainingS);
-  const observedDelaysS = delaysS.map(([event]) => {
-    if (event === "failure") return [event, policy.recordFailure() / 1000];
-    if (event === "unanswered") return [event, policy.recordUnansweredFailure() / 1000];
-    const delayS = event === "hedge" ? policy.computeHedgeDelayMs() / 1000 : null;
-    if (event === "hedge") policy.recordHedge();
-    if (event === "progress") policy.recordProgress();
-    if (event === "connection") policy.recordConnection();
-    return [event, delayS];
-  });
-  expect(observedDelaysS).toEqual(delaysS);
-});
+test.for(vectors)(
+  "follows the shared vector: $name",
+  ({ serverCount, remainingS, jitter, delaysS }) => {
+    vi.spyOn(Math, "random").mockReturnValue(jitter);
+    const policy = new RetryPolicy(serverCount, 1000, () => 1000 * remainingS);
+    const observedDelaysS = delaysS.map(([event]) => {
+      if (event === "failure") return [event, policy.recordFailure() / 1000];
+      if (event === "unanswered") return [event, policy.recordUnansweredFailure() / 1000];
+      const delayS = event === "hedge" ? policy.computeHedgeDelayMs() / 1000 : null;
+      if (event === "hedge") policy.recordHedge();
+      if (event === "progress") policy.recordProgress();
+      if (event === "connection") policy.recordConnection();
+      return [event, delayS];
+    });
+    expect(observedDelaysS).toEqual(delaysS);
+  },
+);
 
 function startLink(
   isSilent: boolean,
@@ -67,8 +70,11 @@ describe.each([false, true])("unanswered attempts (silent: %s)", (isSilent) => {
   test("are bounded in a cast", async () => {
     startLink(isSilent, () => false);
     await vi.advanceTimersByTimeAsync(CAST_TIMEOUT_MS);
-    expect(startTimesMs.filter((timeMs) => timeMs < 180_000).length).toBeLessThanOrEqual(8);
-    expect(startTimesMs.length).toBeLessThanOrEqual(16);
+    const sweepSize = isSilent ? manifest.servers.length : 0;
+    expect(startTimesMs.filter((timeMs) => timeMs < 180_000).length).toBeLessThanOrEqual(
+      8 + sweepSize,
+    );
+    expect(startTimesMs.length).toBeLessThanOrEqual(16 + sweepSize);
   });
 
   test.each([-100, 10, 30, 120])("resume in time for %i s of grace", async (remainingS) => {
