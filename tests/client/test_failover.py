@@ -301,7 +301,7 @@ def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):
 def test_hedges_that_are_reset_together_cost_one_backoff(network):
     async def reset_connection(_server):
         start_times_s.append(network.clock.now_s)
-        await asyncio.sleep(max(0.1, 10 - network.clock.now_s))
+        await asyncio.sleep(max(0.1, 8 - network.clock.now_s))
         raise ConnectionResetError
 
     start_times_s = []

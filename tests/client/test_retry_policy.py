@@ -148,3 +148,14 @@ def test_cast_ends_the_delay_of_an_unanswered_page(network, create_unanswered):
 
     assert network.run_coroutine(cast_after_reading()).receipt
     assert network.clock.now_s < 202
+
+
+@UNANSWERED
+def test_unanswered_referral_leads_back_to_the_referring_gateway(network, create_unanswered):
+    def create_connection(server):
+        servers.append(server)
+        return MockConnection([replies.pop(0)]) if server == servers[0] else create_unanswered()
+
+    servers, replies = [], [frames.RetryAfter(0, 7), network.counted]
+    assert network.cast_ballot(create_connection).receipt
+    assert len(servers) == 4

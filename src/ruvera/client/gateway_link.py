@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, islice
 from math import inf
 from random import Random
 from typing import Any
@@ -70,6 +70,7 @@ class GatewayLink:
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
         self.is_gateway_busy = False
         self._preferred_servers: list[ServerInfo] = []
+        self._referring_servers: list[ServerInfo] = []
         self._queueing_servers: set[str] = set()
         self._was_referred = self._is_connect_referred = self._was_queued = False
         self._progress_s = self._progress_deadline_s = inf
@@ -91,8 +92,13 @@ class GatewayLink:
         self._progress_s, self._was_queued = inf if is_idle else self._loop.time(), False
 
     def prefer_server(self, server: ServerInfo | None) -> None:
-        """Try `server` next, unless the gateway that names it was itself named by another."""
+        """Try `server` next, unless the gateway that names it was itself named by another.
+
+        If neither `server` nor the next one answers, the device may reach only this gateway, and
+        returns to it.
+        """
         self._preferred_servers = [server] if server and not self._was_referred else []
+        self._referring_servers = [self.gateway.server] if self.gateway else []
 
     def expect_frame(self, delay_s: float, reason: WaitReason | None = None) -> None:
         """Start a failover unless the gateway sends a frame within `delay_s`."""
@@ -202,7 +208,9 @@ class GatewayLink:
     def _start_connect(self) -> asyncio.Task[Gateway]:
         if self._connect_task is None:
             self._candidates = self._preferred_servers.copy()
-            servers = chain(self._preferred_servers, self._iterate_candidates())
+            servers = others = self._iterate_candidates()
+            if preferred := self._preferred_servers:
+                servers = chain(preferred, islice(others, 1), self._referring_servers, others)
             self._is_connect_referred, self._preferred_servers = bool(self._preferred_servers), []
             self._connect_task = asyncio.create_task(self._dialer.connect(servers))
         return self._connect_task
@@ -222,6 +230,8 @@ class GatewayLink:
 
     def _restore_hedges(self, winner: ServerInfo) -> None:
         """Put the candidates after `winner` back in the order, or a slow link always skips them."""
+        if winner not in self._candidates:
+            return
         if hedges := self._candidates[self._candidates.index(winner) + 1 :]:
             self._servers = chain(hedges[1:], [self._next_server], self._servers)
             self._next_server = hedges[0]

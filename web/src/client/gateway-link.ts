@@ -55,7 +55,9 @@ export class GatewayLink {
   #connectTimer: ReturnType<typeof setTimeout> | undefined;
   #frameSlackMs = FRAME_SLACK_MS;
   #isTimeoutRoutine = false;
-  #preferredServers: Server[] = [];
+  /** Replace the first servers of the rotation, in the next connect and in the running one. */
+  #preferredServers: (Server | undefined)[] = [];
+  #plannedServers: (Server | undefined)[] = [];
   #lastRegion?: number;
   #wasReferred = false;
   #isConnectReferred = false;
@@ -77,7 +79,7 @@ export class GatewayLink {
       getRemainingMs,
     );
     this.#dialer = new Dialer(rotation, this.retryPolicy, (server, signal) =>
-      Connection.open(this.#preferredServers.pop() ?? server, signal, getFirstFrame()),
+      Connection.open(this.#plannedServers.shift() ?? server, signal, getFirstFrame()),
     );
     this.#connect();
   }
@@ -152,7 +154,9 @@ export class GatewayLink {
    */
   disconnect(retryAfterMs = 0, nextServer?: Server): void {
     // Otherwise malicious gateways could keep referring the device to each other.
-    this.#preferredServers = nextServer && !this.#wasReferred ? [nextServer] : [];
+    const isReferral = nextServer && !this.#wasReferred;
+    // If neither it nor the next server answers, the device may reach only this gateway.
+    this.#preferredServers = isReferral ? [nextServer, undefined, this.connection?.server] : [];
     let delayMs = this.retryPolicy.recordFailure(retryAfterMs);
     if (this.connection && this.#progressMs === Infinity && this.#preferredServers.length === 0) {
       const [minMs, maxMs] = this.isGatewayBusy
@@ -195,6 +199,7 @@ export class GatewayLink {
   #connectToNextServer(): void {
     if (this.#connecting) return;
     this.#isConnectReferred = this.#preferredServers.length > 0;
+    [this.#plannedServers, this.#preferredServers] = [this.#preferredServers, []];
     // Abandoned failovers advance the rotation too, and may have brought it back to that region.
     this.rotation.skipServer(this.#lastRegion);
     this.#connect();

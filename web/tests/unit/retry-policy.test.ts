@@ -105,6 +105,19 @@ describe.each([false, true])("unanswered attempts (silent: %s)", (isSilent) => {
     expect(startTimesMs.slice(6)).toEqual([200_000, isSilent ? 201_500 : 200_000]);
   });
 
+  test("after a referral lead back to the referring gateway", async () => {
+    const link = startLink(isSilent, () => [1, 4].includes(startTimesMs.length));
+    await link.receive();
+    const referrer = link.connection?.server;
+    link.disconnect(
+      0,
+      manifest.servers.find((server) => server !== referrer),
+    );
+    await vi.advanceTimersByTimeAsync(MAX_BACKOFF_MS);
+    await link.receive();
+    expect(link.connection?.server).toBe(referrer);
+  });
+
   test("of an open page do not delay its cast", async () => {
     const link = startLink(isSilent, () => Date.now() >= 200_000, Infinity);
     await vi.advanceTimersByTimeAsync(200_000);
