@@ -281,6 +281,15 @@ def test_restored_reissue_with_a_lower_sequence_than_the_lost_mark_is_kept(elect
     assert election.is_working(code)
 
 
+@pytest.mark.parametrize("computer", [FIRST, SECOND])
+def test_repeated_addition_of_a_postal_voter_advises_no_reissue(election, computer):
+    """K922. A reissue would clear the mark."""
+    election.run_command("amend add N1")
+    mark_members(election, ["N1"])
+    message = election.run_command("amend add N1 --same-person", 1, computer).stderr
+    assert "votes by post" in message and "reissue" not in message
+
+
 def test_missing_deposit_is_not_reported_as_an_online_vote(election, monkeypatch):
     flags = bytearray(election.log.index_count)
     flags[read_voter_index(election.imported_codes["A1"])] = VotedFlag.MISSING

@@ -119,6 +119,9 @@ class Amender:
             staged_row = codes.read_staged_row()
             amendment = self._commit_amendment(sign_addition)
             if amendment.kind is not AmendmentKind.ADD:
+                log = self._session.log
+                (row,) = codes.find_members([member.member_id])
+                new_member.check_not_postal_voter(log, row.find_voter_index(log), member.member_id)
                 raise InputError(
                     f"{member.member_id!r} is already a member, whose first code is revoked or "
                     "replaced; `ruvera amend reissue` gives a new one"

@@ -31,6 +31,7 @@ def check_new_member(
         is_member = voter_index is not None and log.is_member(voter_index)
         if rule.fold_id(other.member_id) == rule.fold_id(member_id):
             if is_member:
+                check_not_postal_voter(log, voter_index, other.member_id)
                 raise InputError(
                     f"{other.member_id!r} is already a member; `ruvera roll lookup` prints the "
                     "code, and `ruvera amend reissue` gives a new one"
@@ -50,6 +51,12 @@ def check_new_member(
                 "add that ID, or pass --allow-similar if they are two persons"
             )
     return member
+
+
+def check_not_postal_voter(log: AmendmentLog, voter_index: int | None, member_id: str) -> None:
+    """Refuse the addition of a postal voter without advising a reissue, which clears the mark."""
+    if voter_index in log.postal_voters:
+        raise InputError(f"{member_id!r} is already a member, who votes by post and needs no code")
 
 
 def list_unknown_additions(codes: CodesFile, log: AmendmentLog) -> list[int]:
