@@ -551,6 +551,25 @@ def test_close_of_a_dropped_branch_admits_no_recovery_but_its_own(election):
     assert election.get_state().counts == counts
 
 
+def test_branch_is_listed_with_the_ballots_after_its_stored_certificate(election):
+    """K921. The servers crash just after the receipts."""
+    election.mirrors[0].crash()
+    snapshots = election.create_snapshots()
+    devices = election.add_devices(BALLOT_COUNT, rtt_ms=70)
+    election.wait_until(lambda: all(item.has_receipt for item in devices), 60, "receipts")
+    election.stop_servers()
+    newer_disk, _, _ = election.create_snapshots()[3]
+    election.roll_back(snapshots)
+    election.advance_term()
+    election.stop_servers()
+    election.world.hosts[3].restore_disk(newer_disk)
+    assert not election.try_recovery(WAIVER)
+    assert election.world.hosts[3].program.context.state.ballot_count == 0
+    branches = election.list_branches()
+    assert election.keep_branch(find_branch(branches, BALLOT_COUNT), branches)
+    assert election.get_state().ballot_count == BALLOT_COUNT
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K920")
 def test_cold_start_on_recovered_snapshots_is_reported_by_a_later_branch(election):
     election.roll_back(start_branch_after_recovery(election))

@@ -138,9 +138,12 @@ class ElectionMachine(EntryPublisher):
         return next((item.recovery_digest for item in recoveries if item.ledger_index < size), b"")
 
     def summarize_commits(self) -> CommitSummary:
-        """Return what the choice of a branch needs of `committed`."""
-        state = self.committed
-        return CommitSummary(state.ballot_count, state.closed_index, state.retired_roots)
+        """Return what the choice of a branch needs of `committed`.
+
+        The ballots include those of later entries: a crash can lose their certificate alone.
+        """
+        state, ballot_count = self.committed, self.get_speculative_state().ballot_count
+        return CommitSummary(ballot_count, state.closed_index, state.retired_roots)
 
     def create_snapshot(self, root: bytes) -> SnapshotWriter:
         """Return the writer of a snapshot of the entries now committed, whose root is `root`.

@@ -109,6 +109,13 @@ class ForkedElection(MaliciousElection):
             return False
         pairs = read_commits(replica._context.log)
         check_recovery(pairs[: list_entries(pairs, Recovered)[-1].index], copies, consent)
+        # A named root leaves such a server behind. It would exit, and ask for an empty directory.
+        for host in self.world.hosts:
+            own_pairs = read_commits(host.program.context.replica._context.log)
+            if consent.kept_root and own_pairs[: len(pairs)] != pairs[: len(own_pairs)]:
+                self.crash_server(host.index)
+                host.wipe_disk()
+                host.start()
         self._wait_until_live(60)
         return True
 
