@@ -1,14 +1,16 @@
-# K790: a refused amendment can take effect later
+# K790: a refused amendment could take effect later
 
-**Open.**
+**Fixed for a deleted deposit, and open after a recovery.**
 
-- **Found by** a model tester, by reading. It is reproduced on the ledger's rules with scripted servers, not on processes.
-- **How it shows.** An amendment is refused because its member has a deposit, and the officer reads that the member is unchanged. The trustees delete that deposit, or a recovery drops it or a counted ballot.
-  Until the next amendment commits, whoever has the signed one can submit it, and the ledger accepts it.
-- **Who has it.** The servers that refused it. It is public only if it passed a server's check, and lost the race with the deposit.
-- **Cause.** The signature covers the sequence number, and a refusal does not consume that number.
-- **Effect.** Only a change that the officer signed, for a member without a ballot, and `amend list` shows it. No ballot is counted twice or removed. After a reissue, the member has no known code:
-  the helpdesk shows that, every mailing names the member (K736), and another reissue repairs it. A refusal for a reservation is not final, and the command says so.
-- **Not fixed.** The officer would have to consume the number, but no amendment is without effect. That needs a new kind in the ledger, the pages and the certificate.
-  Asking for the member's flag before signing would only narrow the case to the race.
-- **Tests.** `test_refused_amendment_never_takes_effect` in `tests/admin/test_incomplete_ledger.py` is expected to fail. The next test shows the repair.
+- **Found by** a model tester, by reading. It is reproduced with scripted servers and through the HTTP API, not on separate processes.
+- **How it showed.** An amendment was refused because its member had a deposit, and the officer read that the member was unchanged. The trustees deleted that deposit.
+  Until the next amendment committed, a server that had refused it could submit it, and the ledger accepted it.
+- **Cause.** The refusal was final for the officer, but left no trace in the ledger.
+- **Fix.** A server submits such an amendment, and answers `voter_deposited` only once the ledger has rejected it. The state keeps it until its sequence number is used, and rejects it again.
+  If the deposit is deleted first, the amendment commits, and the officer is told so. Elections of manifest version 4 keep their old rule.
+- **Rejected.** An amendment without effect that consumes the number: it needs a new kind in the pages and the certificate, and can lose a race with the replay.
+  Asking for the member's flag before signing only narrows the case to a race.
+- **Open.** A recovery that drops the deposit, or a counted ballot, drops every later trace too. To prevent that replay, the signature must cover the recovery digest, which changes the amendment's layout in both clients.
+  The effect is only a change that the officer signed, for a member without a ballot, and `amend list` shows it. After a reissue the helpdesk and every mailing name the member, and another reissue repairs it.
+- **Tests.** `test_refused_amendment_never_takes_effect` and `test_refusal_for_a_deposit_outlasts_that_deposit`. `test_refused_amendment_takes_no_effect_after_a_recovery` is expected to fail.
+- **Cost.** One entry and one commit for each such refusal. It is the only rejected entry with an effect. The signed amendment is now public, so after such a recovery anyone can replay it, as with a dropped accepted one.

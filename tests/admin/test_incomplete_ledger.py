@@ -98,23 +98,32 @@ def test_reminder_list_has_a_member_who_is_reissued_while_it_is_written(election
     assert "12 non-voters" in result.stdout and not result.stderr
 
 
-def replay_refused_reissue(election, monkeypatch):
-    """Have a reissue refused for a deposit, and submit it again once that deposit is deleted."""
+def replay_refused_reissue(election, monkeypatch, has_recovery=False):
+    """Have a reissue refused for a deposit, and submit it again once that deposit is gone."""
     amendments = []
     election.submission_hooks = [amendments.append]
     with monkeypatch.context() as patch:
         patch.setattr(ElectionState, "has_deposit", lambda _state, _voter: True)
         assert "A1 is unchanged" in election.run_command("amend reissue A1", 1).stderr
+    if has_recovery:
+        election.recover_ledger(0)
     return election.ledger.append_entry(amendments[0])
 
 
-@pytest.mark.xfail(strict=True, reason="K790: a refused amendment keeps its sequence number")
 def test_refused_amendment_never_takes_effect(election, monkeypatch):
+    """K790."""
     assert not replay_refused_reissue(election, monkeypatch).is_accepted
+    assert election.is_working(election.imported_codes["A1"])
+    assert election.is_working(election.get_code("amend reissue A1"))
+
+
+@pytest.mark.xfail(strict=True, reason="K790: a recovery drops the refusal with its cause")
+def test_refused_amendment_takes_no_effect_after_a_recovery(election, monkeypatch):
+    assert not replay_refused_reissue(election, monkeypatch, has_recovery=True).is_accepted
 
 
 def test_member_of_a_replayed_reissue_is_shown_and_gets_one_code(election, monkeypatch):
-    replay_refused_reissue(election, monkeypatch)
+    replay_refused_reissue(election, monkeypatch, has_recovery=True)
     assert "code: reissued with another copy" in election.run_command("helpdesk lookup A1").stdout
     code = election.get_code("amend reissue A1 --email a1@example.org")
     assert election.is_working(code) and not election.is_working(election.imported_codes["A1"])

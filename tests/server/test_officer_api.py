@@ -1,11 +1,13 @@
 import msgspec
+import pytest
 from msgspec.structs import replace
 
-from ruvera.client.amendments import AmendmentSubmission
+from ruvera.client.amendments import AmendmentRejectedError, AmendmentSubmission
 from ruvera.client.api import ApiClient
 from ruvera.client.electorate_queries import fetch_voted_flags
 from ruvera.consensus.replica import Replica
 from ruvera.election.amendments import AmendmentKind, AmendmentLog, sign_amendment, sign_resumption
+from ruvera.ledger.state import ElectionState
 from ruvera.server.responses import ApiError
 from ruvera.server.state_reader import StateReader
 from tests.server.support import TIMEOUT_S, VOTER_COUNT
@@ -38,6 +40,20 @@ async def test_only_an_acceptable_amendment_reaches_the_ledger(deployment, monke
         monkeypatch.setattr(f"ruvera.{module}.VOTERS_PER_PAGE", 8)
     async with ApiClient(manifest) as api:
         assert await fetch_voted_flags(api, VOTER_COUNT + 1) == bytes(VOTER_COUNT + 1)
+
+
+async def test_refusal_for_a_deposit_outlasts_that_deposit(deployment, monkeypatch):
+    """K790."""
+    await deployment.open_election()
+    log = AmendmentLog(deployment.manifest)
+    amendment = sign_next_amendment(log, AmendmentKind.REVOKE, voter_index=0)
+    for has_deposit in (True, False):
+        monkeypatch.setattr(ElectionState, "has_deposit", lambda *_, value=has_deposit: value)
+        with pytest.raises(AmendmentRejectedError, match="has deposited"):
+            await AmendmentSubmission(log, lambda _: amendment).wait_for_commit(TIMEOUT_S, print)
+    repetition = sign_next_amendment(log, AmendmentKind.REMOVE, voter_index=0)
+    await AmendmentSubmission(log, lambda _: repetition).wait_for_commit(TIMEOUT_S, print)
+    assert log.entries == [repetition]
 
 
 async def test_acceptable_amendment_is_submitted_without_a_read_barrier(deployment, monkeypatch):

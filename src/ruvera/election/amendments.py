@@ -1,7 +1,7 @@
 """The officer's signed changes to the closing time and the electorate, and their ledger rule."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from copy import copy
 from enum import StrEnum
 from itertools import pairwise
@@ -353,11 +353,28 @@ class AmendableState(Protocol):
     @property
     def grace_ended_index(self) -> int | None: ...
 
+    @property
+    def refused_amendments(self) -> Container[Amended]: ...
+
     def get_receipt_index(self, voter_index: int) -> int | None: ...
 
     def get_reserving_cluster(self, voter_index: int) -> bytes | None: ...
 
     def has_deposit(self, voter_index: int) -> bool: ...
+
+
+def is_uncommitted_refusal(
+    state: AmendableState, amendment: Amended, rejection: str | None
+) -> bool:
+    """Return whether `rejection` is final only once the ledger has it, as a rejected entry.
+
+    The trustees can delete a deposit, after which anyone could submit `amendment` again.
+    """
+    return (
+        rejection == AmendmentRejection.VOTER_DEPOSITED
+        and not state.amendments.manifest.has_version_4_rules
+        and amendment not in state.refused_amendments
+    )
 
 
 def judge_amendment(state: AmendableState, amendment: Amended) -> AmendmentRejection | None:
@@ -376,7 +393,7 @@ def judge_amendment(state: AmendableState, amendment: Amended) -> AmendmentRejec
     voters = amendment.list_voters()
     if any(state.get_receipt_index(voter) is not None for voter in voters):
         return AmendmentRejection.VOTER_COUNTED
-    if any(map(state.has_deposit, voters)):
+    if amendment in state.refused_amendments or any(map(state.has_deposit, voters)):
         return AmendmentRejection.VOTER_DEPOSITED
     if any(map(state.get_reserving_cluster, voters)):
         return AmendmentRejection.VOTER_RESERVED

@@ -20,6 +20,7 @@ from ruvera.election.amendments import (
     AmendmentRejection,
     AnyAmendment,
     VotingResumed,
+    is_uncommitted_refusal,
     judge_amendment,
 )
 from ruvera.election.entries import Rejection, encode_entry
@@ -69,7 +70,7 @@ class OfficerHandlers:
 
     async def _submit_amendment(self, request: web.Request) -> web.Response:
         amendment: Amended = await read_json_body(request, AnyAmendment, MAX_AMENDMENT_BYTES)  # type: ignore[arg-type]
-        # Only what the ledger would accept is submitted, so a replay cannot fill the ledger.
+        # Only what changes the state is submitted, so a replay cannot fill the ledger.
         try:
             rejection = judge_amendment(self._reader.get_ready_state(), amendment)
             # An acceptance promises nothing, so it does not wait for a read barrier.
@@ -79,6 +80,8 @@ class OfficerHandlers:
             if rejection not in (None, AmendmentRejection.WRONG_SEQUENCE):
                 state = await self._reader.fetch_voter_state(max_age_s=0.0)
                 rejection = judge_amendment(state, amendment)
+                if is_uncommitted_refusal(state, amendment, rejection):
+                    rejection = None
         except VerificationError as error:
             raise ApiError(403, "invalid_amendment", str(error)) from error
         if rejection is not None:

@@ -51,6 +51,7 @@ def record_recovery(state: ElectionState, entry: Recovered) -> None:
 def apply_amendment(state: ElectionState, entry: Amended) -> None:
     state.amendments.append(entry)
     state.amendment_indexes.append(state.size)
+    state.refused_amendments.clear()
     update_prefix_digest(state)
     if entry.kind is AmendmentKind.ADD:
         state.voters.add_voter()
