@@ -200,6 +200,7 @@ def check_election(
     )
     print(f"median cast of each {window_s} s:", *medians)
     verdicts = {"exact count": figures.check_count(result)}
+    verdicts["every promise of the checker"] = not result.summary["broken_promises"]
     verdicts["answers within 10 s"] = figures.check_probes(simulation)
     stayer_share, leaver_share = (
         figures.compute_counted_share(result, dict(enumerate(rows)), has_left=has_left)
