@@ -206,6 +206,7 @@ def check_election(
         figures.compute_counted_share(result, dict(enumerate(rows)), has_left=has_left)
         for has_left in (False, True)
     )
+    figures.print_uncounted_frames(simulation, result)
     return verdicts | {"all who stay are counted": stayer_share == 1}, leaver_share
 
 

@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 from statistics import median
@@ -99,6 +99,19 @@ def compute_counted_share(
         f"{len(histories)} counted; the others: {dict(reasons)}"
     )
     return 1 - len(uncounted) / max(len(histories), 1)
+
+
+def print_uncounted_frames(simulation: ProbedSimulation, result: SimulationResult) -> None:
+    """Print which frames the uncounted members who left had exchanged, with an example."""
+    counted = {index for item in result.subtotals for index in item.voter_indexes}
+    examples = defaultdict(list)
+    for record in simulation.records:
+        if record.history.vanished and record.history.voter_index not in counted:
+            # Earlier releases do not record them.
+            times_s = getattr(record, "frame_times_s", {})
+            examples[" ".join(times_s)].append({"cast": record.history.cast_s, **times_s})
+    for tags, items in sorted(examples.items(), key=lambda item: -len(item[1]))[:6]:
+        print(f"{len(items)} uncounted after [{tags}], such as {items[len(items) // 2]}")
 
 
 def compute_median_latency_s(

@@ -136,6 +136,7 @@ class ProbedSimulation(Simulation):
 
     async def _run_election(self, cluster, pool, monitor):
         self._cluster, self._get_time_s = cluster, monitor.get_elapsed_s
+        self.records = pool.records
         # At its default interval, the monitor would take a tenth of a server's share.
         monitor._probe_interval_s = MONITOR_INTERVAL_S
         other_cores = CORES[1:] or CORES

@@ -114,6 +114,11 @@ async def run_device(
         byte_count=link.byte_count,
         share_sample=link.share_sample,
         timeline=_build_timeline(history, link, start_s, lateness_s),
+        frame_times_s={
+            tag: round(time_s - start_s, 2) for tag, time_s in link.frame_times_s.items()
+        }
+        if has_vanished
+        else {},
     )
 
 

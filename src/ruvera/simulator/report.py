@@ -34,6 +34,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
 
     `ballot` is what its receipt names, and `lateness_s` the driver's delay in starting it.
     `has_stayed` is False for a dropout, and for a member who left before a deposit was due.
+    `frame_times_s` is set for a vanished device: when it first sent or received each kind of frame.
     """
 
     history: DeviceHistory
@@ -50,6 +51,7 @@ class DeviceRecord(msgspec.Struct, tag=True, kw_only=True, gc=False):
     is_started_after_grace: bool = False
     share_sample: bytes = b""
     timeline: CastTimeline | None = None
+    frame_times_s: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 class UncountedCast(msgspec.Struct, array_like=True):
