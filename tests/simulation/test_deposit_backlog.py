@@ -135,18 +135,20 @@ def test_departed_members_share_the_budget_after_the_connected_ones(election):
 
 
 @pytest.mark.usefixtures("full_reserve")
-def test_congested_gateway_leaves_connected_members_to_peers_until_the_grace_ends(election):
+def test_congested_gateway_leaves_the_first_part_of_the_grace_to_peer_clusters(election):
     set_event_loop_lag(election, 0.05)
     for device in send_fallbacks(election, range(100, 110)):
         device.answers_heartbeats = False
     send_fallbacks(election, range(110, 130))
     election.world.run_for(20)
     election.schedule_close(1)
-    clock = election.world.hosts[1].program.clock
-    election.wait_until(lambda: clock.get_remaining_grace_s() <= RESERVED_GRACE_S + 1, 60, "grace")
-    assert count_recorded_fallbacks(election) == 10
-    election.world.run_for(3)
-    assert count_recorded_fallbacks(election) == 30
+    node = election.world.hosts[1].program
+    clock, node.context.loads.has_backlog = node.clock, True  # No sample updates it here.
+    for end_s, counts in [(election.manifest.grace_s / 2, (0, 10)), (RESERVED_GRACE_S, (10, 30))]:
+        election.wait_until(lambda x=end_s: clock.get_remaining_grace_s() <= x + 1, 60, "grace")
+        assert count_recorded_fallbacks(election) == counts[0]
+        election.world.run_for(3)
+        assert count_recorded_fallbacks(election) == counts[1]
 
 
 @pytest.mark.usefixtures("full_reserve")
