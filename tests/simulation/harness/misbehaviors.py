@@ -20,7 +20,7 @@ from tests.support.ledgers import add_signature, add_statements
 
 
 def propose_second_set(election: SimulatedElection) -> None:
-    """Send the next device that confirms a set the same set without one member."""
+    """Send the next device that confirms a set the same set without one other member."""
     proposals: dict[DeviceSocket, frames.Proposal] = {}
 
     def observe_frame(socket: DeviceSocket, frame: Frame) -> None:
@@ -28,7 +28,7 @@ def propose_second_set(election: SimulatedElection) -> None:
             proposals[socket] = frame
         elif isinstance(frame, frames.Confirm) and socket in proposals:
             election.frame_observers.remove(observe_frame)
-            socket.send_to_device(encode(_remove_first_member(election, socket, proposals[socket])))
+            socket.send_to_device(encode(_remove_other_member(election, socket, proposals[socket])))
 
     election.frame_observers.append(observe_frame)
 
@@ -76,15 +76,16 @@ def _submit_entries(election: SimulatedElection, *entries: Entry) -> None:
             node.context.replica.submit(encode_entry(entry))
 
 
-def _remove_first_member(
+def _remove_other_member(
     election: SimulatedElection, socket: DeviceSocket, proposal: frames.Proposal
 ) -> frames.Proposal:
     cluster = election.privacy.clusters[proposal.cluster_id]
     headers = [member.header for member in cluster.roster.members]
     joins = [election.privacy.joins[header] for header in headers]
     deals = DealCollector(election.manifest, cluster.roster.nonce, joins)
-    positions = proposal.positions[1:]
+    receiver = headers.index(socket.hello.join.header) + 1
+    removed_position = next(item for item in proposal.positions if item != receiver)
+    positions = tuple(item for item in proposal.positions if item != removed_position)
     for position in positions:
         deals.add_deal(position, cluster.deals[headers[position - 1].voter_index])
-    receiver = headers.index(socket.hello.join.header) + 1
     return deals.build_proposal(deals.build_draft(positions), receiver)
