@@ -80,6 +80,14 @@ def test_late_connection_waits_briefly_for_the_certificate(
     assert device.get_deposit_delay_s() == pytest.approx(expected_delay_s)
 
 
+@pytest.mark.parametrize(("age_s", "expected_delay_s"), [(0.2, 2.3), (1.9, 0.6), (2.9, 0)])
+def test_slow_handshake_does_not_delay_the_deposit_beyond_the_stay(voter, age_s, expected_delay_s):
+    device = connect_device(voter, has_certificate=False)
+    voter.wall_time_s += age_s
+    send_hello(device, 3000)
+    assert device.get_deposit_delay_s() == pytest.approx(expected_delay_s, abs=1e-3)
+
+
 def test_each_hello_is_followed_by_one_copy_until_the_proof(ledger, voter):
     device = connect_device(voter)
     deposit = decode_deposit(device.send_deposit())

@@ -52,6 +52,8 @@ LATEST_DEPOSIT_S = 2.5
 EARLIEST_DEPOSIT_S = 1.5
 # Besides the response time, for an answer to the Hello that decides which deposit is sent.
 HELLO_ANSWER_TIMEOUT_S = 0.25
+# A member who stays this long is promised to be counted.
+MIN_STAY_S = 3.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -143,7 +145,10 @@ class Depositor:
         due_s = min(CLUSTER_DURATION_S + response_time_s, LATEST_DEPOSIT_S - response_time_s)
         self._due_s = max(due_s, EARLIEST_DEPOSIT_S) if self._state.deposit is None else 0.0
         if self.needs_certificate or self._state.earlier_deposit is not None:
-            answer_s = self._clock.get_cast_duration_s() + response_time_s + HELLO_ANSWER_TIMEOUT_S
+            duration_s = self._clock.get_cast_duration_s()
+            answer_s = duration_s + response_time_s + HELLO_ANSWER_TIMEOUT_S
+            if duration_s < MIN_STAY_S:  # A slow handshake makes the response time seconds long.
+                answer_s = min(answer_s, LATEST_DEPOSIT_S)
             self._due_s = max(self._due_s, answer_s)
         self._sent_deposit = None
 

@@ -81,6 +81,8 @@ const LATEST_DEPOSIT_MS = 2500;
 const EARLIEST_DEPOSIT_MS = 1500;
 // Besides the response time, for an answer to the Hello that decides which deposit is sent.
 const HELLO_ANSWER_TIMEOUT_MS = 250;
+// A member who stays this long is promised to be counted.
+const MIN_STAY_MS = 3000;
 
 /** Updates each `state`, which the caller persists before it sends `state.deposit`. */
 export class Depositor {
@@ -132,7 +134,9 @@ export class Depositor {
     );
     this.#dueMs = state.deposit ? 0 : Math.max(dueMs, EARLIEST_DEPOSIT_MS);
     if (this.needsCertificate(state) || state.earlier_deposit) {
-      const answerMs = castDurationMs + responseTimeMs + HELLO_ANSWER_TIMEOUT_MS;
+      let answerMs = castDurationMs + responseTimeMs + HELLO_ANSWER_TIMEOUT_MS;
+      // A slow handshake makes the response time seconds long.
+      if (castDurationMs < MIN_STAY_MS) answerMs = Math.min(answerMs, LATEST_DEPOSIT_MS);
       this.#dueMs = Math.max(this.#dueMs, answerMs);
     }
     this.#sentDeposit = null;
