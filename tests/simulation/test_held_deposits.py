@@ -11,6 +11,8 @@ from ruvera.node.deposits import recorder, verification
 from ruvera.node.deposits.held_deposit_table import HeldDepositTable
 from ruvera.node.deposits.messages import StoreDeposits, UploadAttested
 from ruvera.node.gateway import deposit_backlog
+from ruvera.node.server_loads import BACKLOG_MEMORY_S
+from ruvera.node.timing import TICK_INTERVAL_S
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
 from tests.simulation.harness.election import RESERVE_SIZE
@@ -221,3 +223,20 @@ def test_exclusive_deposit_replaces_a_fallback_that_holders_ignore(election):
     get_backlog(election, 1).add_late_deposit(100, exclusive)
     election.world.run_for(1)
     assert is_recorded(election, exclusive)
+
+
+def test_backlog_is_withdrawn_if_its_server_becomes_idle_just_after_its_end(election):
+    all_loads = [node.context.loads for node in election.world.list_programs()]
+
+    def record_samples(cpu_share, duration_s, has_backlog=False):
+        for _ in range(round(duration_s / TICK_INTERVAL_S)):
+            for loads in all_loads:
+                loads.set_backlog_source(lambda: has_backlog)
+                loads.record_sample(cpu_share, 0.0)
+            election.world.run_for(TICK_INTERVAL_S)
+
+    record_samples(0.5, 5, has_backlog=True)
+    assert all(loads.has_backlog for loads in all_loads)
+    record_samples(0.5, BACKLOG_MEMORY_S + TICK_INTERVAL_S)
+    record_samples(0.0, 2)
+    assert not any(loads.has_backlog for loads in all_loads)

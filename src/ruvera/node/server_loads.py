@@ -191,10 +191,11 @@ class ServerLoads:
         has_backlog = now_s < self._backlog_expiry_s
         report = LoadReport(min(round(100 * cpu_share), 100), lag_ms, has_backlog)
         self._handle_report(runtime.server_index, report)
-        if not report.is_idle:
-            self._send_reports(report, elapsed_s)
-        elif had_backlog:
+        if had_backlog and not has_backlog:
+            # This server may become idle, and so silent, before each peer has had its turn.
             runtime.broadcast(sorted(self._due_turns), report)
+        elif not report.is_idle:
+            self._send_reports(report, elapsed_s)
         if now_s >= self._next_summary_s:
             self._next_summary_s = now_s + PEER_TIMEOUT_S / 2
             self._summarize_reports(now_s)
