@@ -15,3 +15,4 @@ The last was the journal's first idea. It gains almost nothing: a mirror or trus
 It stops no hostile upload either, since a dropped branch has a certificate for each round, and a list names only the last. It would also have left version 4 elections with the bug.
 
 **Checks.** On three real servers, with a mirror and four trustees on the later branch, the guide's steps keep all of its receipted ballots, and `export --data` asks for a root. Before the change they kept none, and the export exited with 0.
+Fresh seeds passed: 16 with a later branch, 12 of rollbacks, 16 of the ledger's recoveries and 2 of delegated checks. Of 16 with two forks, one showed [a gap in the harness](../bugs/two-recovery-seeds.md). The model's exhaustive search passed. Nothing ran with 200 servers.
