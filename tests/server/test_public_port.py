@@ -247,14 +247,7 @@ async def test_error_outside_the_routes_names_the_election(deployment, sessions,
     assert " 400 " in header and f"ruvera-manifest: {deployment.manifest.digest.hex()}" in header
 
 
-UNBUDGETED_UPGRADE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K224: no WebSocket upgrade uses the CPU budget"
-)
-
-
-@pytest.mark.parametrize(
-    "data", [INVALID_REQUESTS[0], pytest.param(INVALID_REQUESTS[1], marks=UNBUDGETED_UPGRADE)]
-)
+@pytest.mark.parametrize("data", INVALID_REQUESTS)
 async def test_error_outside_the_routes_uses_the_budget(deployment, sessions, monkeypatch, data):
     costs_s = []
     monkeypatch.setattr(CpuScheduler, "charge_cpu", lambda *values: costs_s.append(values[-1]))

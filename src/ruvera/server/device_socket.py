@@ -3,11 +3,9 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
-from http import HTTPStatus
 from typing import Protocol, cast
 from urllib.parse import parse_qsl
 
-import msgspec
 from picows import (
     WSCloseCode,
     WSFrame,
@@ -15,15 +13,12 @@ from picows import (
     WSMsgType,
     WSTransport,
     WSUpgradeRequest,
-    WSUpgradeResponse,
-    WSUpgradeResponseWithListener,
 )
 from picows.picows import (  # type: ignore[attr-defined]
     _parse_http_request,
     _validate_upgrade_request,
 )
 
-from ruvera.api.responses import ErrorResponse
 from ruvera.errors import VerificationError
 from ruvera.net.websocket import CoalescingTransport, WebSocketProtocol
 from ruvera.protocol.frames import MAX_SERVER_FRAME_BYTES
@@ -68,21 +63,22 @@ class DeviceEndpoint:
     open_session: Callable[["DeviceConnection"], DeviceSession]
     max_frame_bytes: int
     max_join_bytes: int
-    error_headers: dict[str, str]
     is_remote: bool = False
 
 
-def is_parsable_request(header: bytes) -> bool:
-    """Return False if picows would refuse `header` in plain text, before `_accept_request`."""
+def is_valid_upgrade(header: bytes) -> bool:
+    """Return whether a DeviceProtocol accepts the request `header`."""
     try:
-        _parse_http_request(header)
-    except RuntimeError:
+        request = _parse_http_request(header)
+        _read_first_frame(request)
+        _validate_upgrade_request(request)
+    except (RuntimeError, VerificationError):
         return False
     return True
 
 
 class DeviceProtocol(WebSocketProtocol):
-    """One connection that requests the WebSocket upgrade.
+    """One connection whose request passes `is_valid_upgrade`.
 
     Its read buffers never shrink, so it joins `large_connections` after one join and
     LARGE_CONNECTION_BYTES. The bytes of a seated device do not count, since the gateway bounds
@@ -92,13 +88,9 @@ class DeviceProtocol(WebSocketProtocol):
     def __init__(self, endpoint: DeviceEndpoint, large_connections: ConnectionPool) -> None:
         connections: list[DeviceConnection] = []
 
-        def create_listener(
-            request: WSUpgradeRequest,
-        ) -> WSListener | WSUpgradeResponseWithListener:
-            listener = _accept_request(endpoint, request)
-            if isinstance(listener, DeviceConnection):
-                connections.append(listener)
-            return listener
+        def create_listener(request: WSUpgradeRequest) -> WSListener:
+            connections.append(DeviceConnection(endpoint, _read_first_frame(request)))
+            return connections[0]
 
         super().__init__(create_listener, endpoint.max_frame_bytes, _READ_BUFFER_BYTES)
         self._connections = connections
@@ -139,26 +131,15 @@ class DeviceProtocol(WebSocketProtocol):
         super().buffer_updated(nbytes)
 
 
-def _accept_request(
-    endpoint: DeviceEndpoint, request: WSUpgradeRequest
-) -> WSListener | WSUpgradeResponseWithListener:
+def _read_first_frame(request: WSUpgradeRequest) -> bytes | None:
+    """Normalize the headers of `request`, and return its frame, or raise VerificationError."""
     # Firefox sends "keep-alive, Upgrade", and picows accepts only the single token.
     if "upgrade" in request.headers.get("Connection", "").lower():
         request.headers["Connection"] = "Upgrade"
     if (text := request.headers.get(HELLO_HEADER)) is None:
         query = request.path.partition(b"?")[2].decode("latin-1")
         text = dict(parse_qsl(query)).get(FRAME_PARAMETER)
-    try:
-        _validate_upgrade_request(request)  # picows's own refusal would not be JSON.
-        return DeviceConnection(endpoint, None if text is None else decode_hello_header(text))
-    except (RuntimeError, VerificationError) as error:
-        body = msgspec.json.encode(ErrorResponse("bad_request", ascii(str(error))))
-        response = WSUpgradeResponse.create_error_response(
-            HTTPStatus.BAD_REQUEST,
-            body,
-            {**endpoint.error_headers, "Content-Type": "application/json"},
-        )
-        return WSUpgradeResponseWithListener(response, None)
+    return None if text is None else decode_hello_header(text)
 
 
 class DeviceConnection(WSListener):

@@ -86,6 +86,7 @@ def create_application(
             web.get("/metrics", handlers.get_metrics),
             web.get("/v1/manifest", handlers.get_manifest),
             web.get("/v1/status", handlers.get_status),
+            web.get("/v1/vote", handlers.refuse_upgrade),
             web.get("/v1/roll", handlers.get_roll, allow_head=False),
             web.get("/v1/roll/{voter_index}", handlers.get_roll_membership),
             web.get("/v1/election-key", handlers.get_election_key),
@@ -136,6 +137,11 @@ class _Handlers:
 
     async def get_health(self, _: web.Request) -> web.Response:
         return build_json_response({"status": "ok"})
+
+    async def refuse_upgrade(self, _: web.Request) -> web.Response:
+        """RequestRouter takes every valid upgrade, and leaves the others to the readers' budget."""
+        message = "expected a WebSocket upgrade as the first request, with a valid frame or none"
+        raise ApiError(400, "bad_request", message)
 
     async def get_readiness(self, _: web.Request) -> web.Response:
         if not self._get_ready_context().replica.is_live:

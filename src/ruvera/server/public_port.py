@@ -87,12 +87,7 @@ async def serve_public_port(
     def create_reader_protocol() -> ReaderConnection:
         return ReaderConnection(create_http_protocol(), readers)
 
-    endpoint = DeviceEndpoint(
-        gateway.open_session,
-        gateway.max_frame_bytes,
-        gateway.max_join_bytes,
-        error_headers,
-    )
+    endpoint = DeviceEndpoint(gateway.open_session, gateway.max_frame_bytes, gateway.max_join_bytes)
     listener = TlsListener(
         listening_socket,
         context,

@@ -6,7 +6,7 @@ from functools import partial
 from typing import cast
 
 from ruvera.server.connection_pool import ConnectionPool
-from ruvera.server.device_socket import DeviceEndpoint, DeviceProtocol, is_parsable_request
+from ruvera.server.device_socket import DeviceEndpoint, DeviceProtocol, is_valid_upgrade
 from ruvera.server.reader_connection import HEADER_TERMINATOR, exceeds_request_limit
 
 REQUEST_TIMEOUT_S = 20.0
@@ -53,7 +53,7 @@ class RequestRouter(asyncio.Protocol):
             bool(terminator)
             and header.startswith(_VOTE_REQUEST_PREFIXES)
             and not exceeds_request_limit(header + terminator)
-            and is_parsable_request(header)
+            and is_valid_upgrade(header)
         )
         # A device's deposit may follow its request at once. The session limits the frames.
         if not is_device and exceeds_request_limit(self._request):
@@ -63,11 +63,7 @@ class RequestRouter(asyncio.Protocol):
         elif is_device:
             device_protocol = self._create_device_protocol()
             self._attach_protocol(device_protocol)
-            try:
-                device_protocol.handle_request(self._request)
-            except UnicodeEncodeError:
-                # picows cannot encode its error response if it quotes a header that is not UTF-8.
-                self._transport.abort()
+            device_protocol.handle_request(self._request)
         else:
             connection = self._create_reader_protocol()
             self._attach_protocol(connection)

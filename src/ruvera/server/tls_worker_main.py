@@ -36,7 +36,6 @@ from ruvera.server.request_router import (
     MAX_READER_COUNT,
     create_router_factory,
 )
-from ruvera.server.responses import build_common_headers
 from ruvera.server.sockets import MAX_HANDSHAKES_PER_ITERATION, AcceptDecision, TlsListener
 from ruvera.server.tls import BrowserCertificate, CertificateFiles, create_public_context
 from ruvera.server.tls_worker_messages import (
@@ -208,7 +207,6 @@ async def serve_connections(connection: socket.socket, settings: TlsWorkerSettin
         link.open_session,
         settings.max_frame_bytes,
         settings.max_join_bytes,
-        build_common_headers(settings.manifest_digest),
         is_remote=True,
     )
     ChannelListener(
