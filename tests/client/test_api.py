@@ -166,6 +166,24 @@ def test_look_up_finds_the_only_servers_that_answer(monkeypatch, server_count):
     assert network.run_coroutine(fetch_receipt()) == network.counted.receipt
 
 
+def test_servers_that_must_agree_are_asked_at_once(monkeypatch):
+    async def request_value(_api, _request, parse, _server):
+        start_times_s.append(asyncio.get_running_loop().time())
+        await asyncio.sleep(0.5)
+        return parse(msgspec.json.encode(network.counted.receipt))
+
+    async def fetch_receipt():
+        async with ApiClient(large_ledger.manifest) as api:
+            return await api.get_receipt(0)
+
+    large_ledger, start_times_s = create_open_ledger(12), []
+    large_ledger.count_ballots(range(10))
+    network = MockNetwork(large_ledger)
+    monkeypatch.setattr(ApiClient, "_request_value", request_value)
+    assert network.run_coroutine(fetch_receipt()) == network.counted.receipt
+    assert start_times_s == start_times_s[:1] * (large_ledger.manifest.fault_limit + 1)
+
+
 async def test_address_that_drops_packets_does_not_hide_the_next(ledger, monkeypatch):
     loop, server = asyncio.get_running_loop(), ledger.manifest.servers[0]
     connect_socket, silent_host = loop.sock_connect, "127.0.0.2"

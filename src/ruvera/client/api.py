@@ -357,7 +357,7 @@ class ApiClient:
         find_agreed_value: Callable[[list[T]], V | None],
         request_body: object = None,
     ) -> V:
-        """Query one more server until `find_agreed_value` returns a value for the bodies so far.
+        """Query further servers until `find_agreed_value` returns a value for the bodies so far.
 
         `check_body` raises VerificationError to exclude a body. A `request_body` makes it a POST.
         """
@@ -368,11 +368,14 @@ class ApiClient:
             check_body(body)
             return body
 
+        def start_request(server: ServerInfo) -> None:
+            request = self._request_value(_Request(path, encoded_body), parse_body, server)
+            tasks[server.name] = asyncio.ensure_future(request)
+
         async def fetch_body(server: ServerInfo) -> T:
             """A hedged request continues, so that slow read barriers do not run in sequence."""
             if server.name not in tasks:
-                request = self._request_value(_Request(path, encoded_body), parse_body, server)
-                tasks[server.name] = asyncio.ensure_future(request)
+                start_request(server)
             await asyncio.wait([tasks[server.name]])
             return tasks.pop(server.name).result()
 
@@ -380,6 +383,9 @@ class ApiClient:
         bodies: list[T] = []
         responders = _Responders()
         try:
+            # An agreement needs at least these, and each takes seconds in an overload.
+            for server in self._servers[: self.required_agreement_count]:
+                start_request(server)
             while True:
                 bodies.append(
                     await self._run_request(
