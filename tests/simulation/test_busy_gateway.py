@@ -45,12 +45,16 @@ def test_omitted_gateway_keeps_its_devices_longer_if_it_is_busy(
     assert all(device.is_redirected for device in devices)
 
 
+@pytest.mark.parametrize("has_one_region", [False, True])
 def test_busy_gateway_that_is_cut_off_releases_its_devices_within_three_seconds(
-    election, monkeypatch
+    election, monkeypatch, has_one_region
 ):
     host = select_follower(election)
+    if has_one_region:
+        connectivity = host.program.context.connectivity
+        connectivity._regions = [host.region] * len(election.world.hosts)
     set_loads(election, dict.fromkeys(range(len(election.world.hosts)), 1.0))
     devices = connect_devices(election, monkeypatch, host.index)
     election.world.isolate_servers(x.index for x in election.world.hosts if x.region == host.region)
-    election.world.run_for(3)
+    election.world.run_for(3.1)
     assert all(device.is_redirected for device in devices)

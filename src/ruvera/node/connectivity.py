@@ -8,7 +8,12 @@ from ruvera.consensus.replica import Replica
 from ruvera.election.manifest import Manifest
 from ruvera.ledger.machine import ElectionMachine
 from ruvera.node.probes import MIN_TIMEOUT_TICK_COUNT, ProbeWait, RegionProbe, RegionReply
-from ruvera.node.timing import DEVICE_TIMEOUT_S, PEER_TIMEOUT_S, TICK_INTERVAL_S
+from ruvera.node.timing import (
+    DEVICE_TIMEOUT_S,
+    FAILURE_DETECTION_S,
+    PEER_TIMEOUT_S,
+    TICK_INTERVAL_S,
+)
 from ruvera.runtime import ConditionalTimer, Runtime
 
 # Above the usual time between two commits at peak, so that a busy server sends no probes.
@@ -51,7 +56,12 @@ class ConnectivityMonitor:
         return not self._confirm_contact() and self._wait.count_remaining_ticks() <= 0
 
     def is_silent(self) -> bool:
-        """Return `is_isolated` for a timeout of at least PEER_TIMEOUT_S, which allows for lag."""
+        """Return `is_isolated` for a timeout of at least PEER_TIMEOUT_S, which allows for lag.
+
+        With one region there is nothing to probe, so this is the lack of a leader's rounds.
+        """
+        if len(set(self._regions)) == 1:
+            return self._replica.contact_age_s >= 2 * FAILURE_DETECTION_S
         return self.is_isolated() and self._wait.tick_count * TICK_INTERVAL_S >= PEER_TIMEOUT_S
 
     def call_when_connected(self, callback: Callable[[], None]) -> None:
