@@ -5,9 +5,9 @@
 - **Cause.** The HTTP parser and the WebSocket upgrade answer outside the middlewares. TLS and the parser are charged by a fixed estimate, after they ran.
 - **Fix.** Both errors have the common headers. Blank lines no longer count as the first request. The guide lists the status 417, and the query of `/v1/vote`.
 - **Second fix.** A parser error waits for its turn in the budget. With 32 clients on an overloaded machine, a server then used 50% of a core for them instead of 92%.
-- **Open.** That is still over 15%: a connection took about 6 ms there, and the budget assumes 2. Invalid WebSocket upgrades (77%) stay outside it, since a valid
-  upgrade costs the same and must not wait. A handshake precedes the request that tells a reader from a voter, so a budget for it would also refuse
-  voters, as in K40. Admission control does that only in an overload.
+- **Third fix.** Invalid WebSocket upgrades took 77%. The router now validates an upgrade first, and an invalid one waits in the budget like any request. That share was not measured again.
+- **Open.** A connection took about 6 ms there, and the budget assumes 2. Handshakes and valid upgrades stay outside it: a handshake precedes the request that tells a reader from a voter,
+  and [refusing voters' handshakes](../decisions/overload-admission.md) collapsed the goodput. They are bounded only by nine in each iteration of the event loop.
 - **Tests.** `tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election`, `::test_blank_lines_do_not_end_the_first_requests_timeout`,
-  and `::test_error_outside_the_routes_uses_the_budget`, whose upgrade is an expected failure.
-- **Cost.** None on the voters' path.
+  and `::test_error_outside_the_routes_uses_the_budget`.
+- **Cost.** A valid upgrade's headers and first frame are decoded twice. The error no longer names the invalid header.

@@ -27,6 +27,7 @@ from tests.simulation.harness.final_checks import (
     wait_for_receipts_or_deposits,
 )
 from tests.simulation.harness.gateways import RawDevice, create_open, limit_capacity
+from tests.simulation.harness.loads import set_loads
 from tests.simulation.harness.outages import end_outage, start_outage
 from tests.simulation.harness.scenarios import (
     MissedConditionError,
@@ -213,15 +214,20 @@ def test_restarted_gateway_prioritizes_its_replay_and_answers_no_device(election
     assert not host.program.gateway.should_prioritize_replay
 
 
-XFAIL_K851 = expect_missed_condition("K851: evicted devices reconnect more often")
+XFAIL_K851 = expect_missed_condition("K851: without load reports, late proofs cause look-ups")
 
 
-@pytest.mark.parametrize("max_session_count", [5000, pytest.param(40, marks=XFAIL_K851)])
+@pytest.mark.parametrize(
+    ("max_session_count", "has_load_reports"),
+    [(5000, False), (40, True), pytest.param(40, False, marks=XFAIL_K851)],
+)
 @pytest.mark.parametrize("grace_s", [DEFAULT_GRACE_S])
 def test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate(
-    election, monkeypatch, max_session_count
+    election, monkeypatch, max_session_count, has_load_reports
 ):
     monkeypatch.setattr(cast_scheduler, "MAX_SESSION_COUNT", max_session_count)
+    if has_load_reports:
+        set_loads(election, dict.fromkeys(range(len(election.world.hosts)), 0.1))
     limit_capacity(election, monkeypatch, voters_per_s=2.5)
     start_s, admission_times_s = election.world.now_s, {}
 

@@ -1,0 +1,89 @@
+# Accept once, and keep (K600)
+
+**Problem.** Beyond its capacity a cluster collapsed. [Admission at the limit](admission-at-the-limit.md) had traced that to the retries of refused devices, and had raised the accepted rate with the refusals.
+A model's review then named five feedback loops on the servers:
+
+| Loop | Now |
+| --- | --- |
+| A gateway that lags leaves the live list, and redirects every session. | A busy gateway keeps its sessions for 30 s, unless it is cut off. |
+| A connection that had waited 0.6 s was reset, so a lagging loop reset all of them. | No connection expires. Each iteration starts eight handshakes, the newest first, and skips closed connections. |
+| The accepted rate followed the goodput and the refusals, and a full gateway evicted after the handshake. | The rate is the number of free sessions, of 10,000 instead of 5,000. |
+| Readers had a quarter of that rate, down to 1.25 connections a second. | They have no rate. Browsers and other clients have a queue each, and take turns. |
+| The concurrency limit starts at 3,000. | Unchanged: a start at 70 gained nothing. |
+
+**The invariant:** a gateway accepts every device that it can keep, and keeps every device that it has accepted. Nothing on that path reads the goodput.
+
+## Why refusing loses
+
+With a virtual machine's packets, a reset costs about a quarter of a handshake, and a refused device makes seven to ten attempts. So refusing a device costs about twice as much as accepting it.
+If accepting takes a share `a` of a ballot's CPU time, the goodput at `L` times the capacity is `(1 - aL) / (1 - a)`. That falls slowly, and has no feedback. An accepted member who leaves is also counted, by the deposit.
+
+## Virtual time
+
+`benchmarks/virtual_overload.py --servers 5 --slowdown 15`, with open pages, the default grace and the devices' first retry budget. A reset costs 0.3 ms and a handshake 1.2, before the slowdown.
+The capacity is 32 a second, and 35 with the deposit timer. Cells are ballots counted a second in each 30 s. **Each row is one seed,** stopped before its count.
+
+| 70 casts a second; each row without the longer outage tolerance and the device's deposit timer | |
+| --- | --- |
+| The retry budget alone | 16, 14, 3, 3 |
+| Without the rate for refusals | 14, 6, 1, 0 |
+| The same, with resets of 0.05 ms as on loopback | 20, 29, 26, 29 |
+| **No rate limit** | 20, 20, 22, 28 |
+| The same, and no deadline: first in, first out | 21, 23, 21, 28 |
+| The same, with 4 handshakes in an iteration | 18, 25, 19, 18; a quarter of the handshakes were for closed connections |
+
+| 96 a second for 60 s, without a rate limit and the deposit timer | The load, and the time after it |
+| --- | --- |
+| The deadline of 0.6 s | 9, 1; 0, and two elections |
+| The deadline, and **a busy gateway keeps its sessions** | 9, 5; 4 |
+| First in, first out without a deadline, and no such tolerance (105 a second) | 10, 5; 10 |
+| **The tolerance, and the newest first** | 9, 24; 44, 49 |
+| The same, but only 64 connections may wait | 9, 9; 15 |
+| 64 may wait, and 3 handshakes in an iteration | 10, 1; 0 |
+| 512 may wait, and 32 handshakes in an iteration | 6, 2; 1, 1 |
+| A lower minimum of the concurrency limit, 100 on all gateways | 10, 23; 40, 48 |
+
+With the newest first and the deposit timer, the same load gave 15, 32; 48, 40 without the tolerance. So it only matters once a gateway stays off the live list.
+
+| With the deposit timer | |
+| --- | --- |
+| 200 a second for 6 s, in windows of 10 s: the limit starts at 3,000; at 70 | 2, 57, 37, 47; 2, 36, 43, 43 |
+| 64 a second, and 400 sessions for each gateway: **reset while full**; evict after the handshake | 22, 21, 19, 14, 17; 20, 14, 11, 6, 1 |
+| 8 servers at 67 a second; two are cut off from second 30 to 75 | 40, 21, 33, 52 |
+| The same, and a busy unavailable gateway resets new connections | 40, 20, 30, 55 |
+| 96 a second for 60 s into the close, a quarter leaving, with the [held deposits' rules](held-deposits.md) | 15, 22; 36, 44, 35; all 6,260 counted |
+
+## Real processes
+
+Five servers with about a tenth of a core each, on a virtual machine whose speed varied by 40%. Each row is one run.
+
+| 75 casts a second | Stored or received a second, in each 30 s |
+| --- | --- |
+| Cold devices, the old listener, no deposit timer | 18, 28, 27, 10 |
+| The new listener, no deposit timer | 15, 20, 9, 6: late reserve proofs made the deposits exclusive |
+| **The new listener and the timer** | 25, 46, 43, 49 |
+| The same, but 1.5 connections for each admission | 26, 40, 38 |
+| Open pages, a quarter leave (`benchmarks.overload twice`) | 42, 35, 33, 37; all 9,750 counted |
+
+## What stands in the way
+
+- **80% at twice the capacity needs `a` of at most a sixth.** It is about a fifth in the model, and a third in a profile of those servers: TLS and the system calls take about 2 ms, the Hello 0.6, and the rest of a ballot 5.3.
+- **Queued devices change their gateway after a third of the grace,** which doubles the handshakes. At 64 a second for 300 s, with a quarter leaving:
+
+  | Variant | Model | Real processes, 76 a second |
+  | --- | --- | --- |
+  | A third | 22, 21, 22, 21, 15, 14, 13, 9, 4, 5 | 27, 30, 22, 28, 27, 22, 20, 15, 14, 16 |
+  | Two thirds, which widens the limit of [K465](../bugs/k465-false-queue-and-slow-clock.md) | 22, 21, 22, 22, 28, 21, 27, 19, 20, 30 | 19, 30, 19, 25, 32, 28, 38, 35, 32, 41 |
+  | Once a cast has waited 80 s, accept only at the service rate | 22, 21, 22, 21, 15, 13, 2, 1, 0, 0 | 17, 19, 19, 31, 27, 36, 31, 46, 43 |
+
+  The last shows that loopback hides the cost of a refusal. Not built: `f + 1` servers could state the time over a batch of queued joins, after which a device need not move.
+- **A lost quorum during an overload.** After 30 s of it at 1.4 times the capacity, the slow model stayed at 2 to 10 a second for as long as the load lasted, 90 s. Resetting connections meanwhile, or an unbounded tolerance, changed little.
+  Servers five times as fast recovered at once from 10 s at twice their capacity.
+- **A late proof costs handshakes.** A device asks `1.5 f` other servers if a deposit's proof takes over 15 s, so recording a queued cast's deposit costs more than serving it.
+- **Nothing here has run on 200 machines.**
+
+## Costs
+
+- A busy gateway that the leader omits for another reason, such as a slow disk, delays its devices by up to 30 s instead of 1.5. So does one in a minority that spans two regions. One that is cut off still releases them within 3 s.
+- A full gateway has about 190 MB more, computed from 38 KB for a session. It asks for 20,480 descriptors; macOS allows half of that, and so 7,680 connections.
+- On loopback, a rate limit would keep more goodput far above the capacity, as the third row shows.
