@@ -20,9 +20,11 @@ Next: build each case directly, so that it does not depend on a seed.
 ## K851: more connections and deposits
 
 This is a regression. At five times the capacity, with 40 sessions for each gateway, 400 devices made 829 and 890 connections in two seeds, against 743 and 783 at 0f64f395. The test allows 799.
-The order of service, the rate and the count still hold. The cause is not traced. Gateways now record all held deposits from the closing time on, and evict devices with a proof first, which may be it.
+The order of service, the rate and the count still hold. With the device's timer, the first seed has 1,011, of which 450 are look-ups.
+Gateways record held deposits from the closing time on, and a device asks `1.5 f` other servers about a proof that comes over 15 s after its deposit.
+Gateways postpone that recording while a majority reports a backlog, as real servers do. With such reports the seed has 732 connections, and that case passes. The original case sends no reports, and stays an expected failure.
 
-Test: `test_gateway_scenarios.py::test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate[260-40]`.
+Test: `test_gateway_scenarios.py::test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate[260-40-False]`.
 
 A second regression has the same id. In `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal`, one cluster counts all 20 members after the resumption, but four also make a fallback deposit.
 That happens in four of five seeds, against one of five at 0f64f395, probably because held casts now get their request (K760).

@@ -80,6 +80,8 @@ Five servers with about a tenth of a core each, on a virtual machine whose speed
 - **A lost quorum during an overload.** After 30 s of it at 1.4 times the capacity, the slow model stayed at 2 to 10 a second for as long as the load lasted, 90 s. Resetting connections meanwhile, or an unbounded tolerance, changed little.
   Servers five times as fast recovered at once from 10 s at twice their capacity.
 - **A late proof costs handshakes.** A device asks `1.5 f` other servers if a deposit's proof takes over 15 s, so recording a queued cast's deposit costs more than serving it.
+- **A short grace (L15).** With 30 s, queued devices move after 12 s. Twice the capacity for 80 s into the close gave 17, 7, 9, 11, 7 a second. All 5,620 were counted, but only since the grace paused for about 220 s of its 300.
+  A gateway now refuses connections only behind a long queue, which pauses the grace on a majority, or with 512 waiting. Slow admitted casts still do not pause it, for the reasons of [K362](backlog-pause.md).
 - **Nothing here has run on 200 machines.**
 
 ## Costs
