@@ -8,7 +8,7 @@ from ruvera.election.entries import ClusterAborted, ClusterOpened, encode_entry
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.protocol.frames import Refused, Welcome
 from ruvera.protocol.join import sign_header
-from tests.simulation.harness.election import SimulatedElection
+from tests.simulation.harness.election import RESERVE_SIZE, SimulatedElection
 from tests.simulation.harness.final_checks import wait_for_receipts
 from tests.simulation.harness.gateways import RawDevice, create_open
 from tests.simulation.harness.observers import list_entries
@@ -37,6 +37,7 @@ def test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal(electio
     assert not list_entries(election, ClusterAborted)
     assert len(list_entries(election, ClusterOpened)) == len(election.privacy.clusters) == 1
     assert {len(device.commitment_digests) for device in devices} == {1}
+    assert election.get_state().deposits.recorded_count == RESERVE_SIZE
 
 
 @pytest.mark.parametrize("first_frame", ["open", "hello"])
