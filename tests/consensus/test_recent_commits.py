@@ -180,3 +180,43 @@ def test_confirmed_server_has_each_older_commit_despite_delays_and_losses(seed):
         committed_sizes.append((world.now_s, len(cluster.committed)))
     world.run_for(FAILURE_TIMEOUT_S)
     assert len(results) == 240 * 5 and set(results) == {False, True}
+
+
+def renew_confirmations(cluster, servers, duration_s):
+    for server in servers:
+        cluster.get_replica(server).renew_commit_confirmation(BARRIER_INTERVAL_S)
+    cluster.world.run_for(duration_s)
+
+
+@pytest.mark.parametrize("has_silent_witness", [False, True])
+def test_renewal_with_late_reports_takes_no_barrier_of_a_reader(cluster, has_silent_witness):
+    readers, (witness, *_) = list_readers(cluster), list_witnesses(cluster)
+    requests, reports = (cluster.record_messages(x) for x in (BarrierRequest, CommitReport))
+    cluster.world.message_filters.append(lambda _, __, item: not isinstance(item, CommitReport))
+    renew_confirmations(cluster, readers, 2 * COMMIT_REPORT_TIMEOUT_S)
+    for sender, receiver, report in list(reports):
+        if not (has_silent_witness and sender == witness):
+            cluster.deliver_message(sender, receiver, report)
+    assert all(confirm_commits(cluster, reader, 0, max_age_s=2) == [True] for reader in readers)
+    fault_limit = cluster.get_context(witness).manifest.fault_limit
+    assert len({sender for sender, _, _ in requests}) == 2 * fault_limit + 1
+
+
+def test_renewal_does_not_confirm_a_withheld_commit(cluster):
+    reader = list_readers(cluster)[-1]
+    withhold_rounds(cluster, {reader})
+    leader = cluster.hosts[cluster.find_leader()].program
+    leader.replica.submit(payload := cluster.create_payload())
+    cluster.world.run_until(lambda: leader.has_committed(payload), 1)
+    cluster.world.run_for(BARRIER_INTERVAL_S)
+    renew_confirmations(cluster, [reader], 2 * COMMIT_REPORT_TIMEOUT_S)
+    assert confirm_commits(cluster, reader, FAILURE_TIMEOUT_S, max_age_s=2) == [False]
+
+
+def test_witness_reports_the_barrier_that_it_has_just_run_for_another_purpose(cluster):
+    reader, requests = list_readers(cluster)[0], cluster.record_messages(BarrierRequest)
+    for witness in list_witnesses(cluster):
+        cluster.get_replica(witness).call_after_read_barrier(lambda _has_passed: None)
+    cluster.world.run_for(0.01)
+    assert confirm_commits(cluster, reader, COMMIT_REPORT_TIMEOUT_S - 0.1) == [True]
+    assert reader not in {sender for sender, _, _ in requests}

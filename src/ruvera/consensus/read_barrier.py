@@ -68,6 +68,8 @@ class ReadBarrier:
         # The monotonic start of the latest barrier, own or reported, that confirmed the branch.
         self._confirmed_at_s = -inf
         self.witnesses = Witnesses(context, self._schedule_barrier, self._record_confirmation)
+        # Called with the monotonic start of each barrier that passes, whatever its purpose.
+        self.on_passed: Callable[[float], None] = lambda _started_s: None
         self._network = context.runtime
         self._probe_server: Callable[[int], None] = lambda _server: None
 
@@ -193,6 +195,8 @@ class ReadBarrier:
 
     def _finish_barrier(self, request_id: int, *, has_passed: bool) -> None:
         barrier = self._barriers.pop(request_id, None)
+        if barrier and has_passed:
+            self.on_passed(barrier.started_s)
         for callback in barrier.callbacks if barrier else ():
             callback(has_passed)
 

@@ -4,6 +4,9 @@ A read barrier takes 2n messages, so one on every server takes 2n². Instead, al
 same f + 1 witnesses, which report the entries that they had committed when their own recent
 barriers passed. One witness is honest, so a server that has committed all the reported entries has
 every commit from before the oldest of those barriers. See journal/decisions/follower-redesigns.md.
+
+A caller whose reports are late gets a barrier of this server. A renewal never does, because all
+servers renew at the same time. It asks f further witnesses instead, and accepts late reports.
 """
 
 from collections.abc import Callable
@@ -14,7 +17,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta
 
 from ruvera.consensus.context import ReplicaContext
-from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S, ReadBarrier
+from ruvera.consensus.read_barrier import BARRIER_INTERVAL_S, BARRIER_TIMEOUT_S, ReadBarrier
 from ruvera.consensus.witnesses import select_witnesses, uses_witnesses
 from ruvera.crypto.merkle import EMPTY_ROOT
 from ruvera.serialization import Bytes32, Index, Record
@@ -50,7 +53,9 @@ class _Request:
     request_id: int
     started_s: float
     callers: list[_Caller]
+    witnesses: list[int]
     reports: dict[int, CommitReport] = field(default_factory=dict)
+    is_overdue: bool = False
 
 
 class RecentCommits:
@@ -68,6 +73,7 @@ class RecentCommits:
         # By sender, the ID and the monotonic arrival time of its request.
         self._unanswered_requests: dict[int, tuple[int, float]] = {}
         self._is_barrier_pending = False
+        barrier.on_passed = self._record_barrier
 
     def add_callback(self, max_age_s: float, callback: Callable[[bool], None]) -> None:
         """Pass `callback` whether this server has every commit that is older than `max_age_s`."""
@@ -77,10 +83,20 @@ class RecentCommits:
             callback(True)
         elif max_age_s < BARRIER_INTERVAL_S or not uses_witnesses(context.manifest):
             self._run_barrier(callback)
-        elif self._request is None:
+        elif self._request is None or self._request.is_overdue:
             self._request_reports([caller])
         else:
             self._request.callers.append(caller)
+
+    def renew_confirmation(self, max_age_s: float) -> None:
+        """Start a confirmation for later callers, if the last one is older than `max_age_s`."""
+        now_s = self._context.runtime.get_monotonic_s()
+        if self._current_at_s > now_s - max_age_s:
+            return
+        if not uses_witnesses(self._context.manifest):
+            self._run_barrier(lambda _has_passed: None)
+        elif self._request is None or now_s - self._request.started_s > BARRIER_TIMEOUT_S:
+            self._request_reports([])
 
     def handle_report(self, sender: int, report: CommitReport) -> None:
         """Count `report` if it answers the outstanding request."""
@@ -110,35 +126,50 @@ class RecentCommits:
 
     def handle_request(self, sender: int, request: CommitRequest) -> None:
         """Report this server's last barrier or, if that is outdated, its next."""
-        if self._context.is_ready:
+        if self._context.is_ready and uses_witnesses(self._context.manifest):
             now_s = self._context.runtime.get_monotonic_s()
             self._unanswered_requests[sender] = request.request_id, now_s
-            self._send_reports()
+            self._report_or_run_barrier()
 
     def _request_reports(self, callers: list[_Caller]) -> None:
-        runtime = self._context.runtime
-        request = _Request(runtime.rng.getrandbits(63), runtime.get_monotonic_s(), callers)
+        runtime, witnesses = self._context.runtime, select_witnesses(self._context)
+        if self._request is not None:
+            callers = [*self._request.callers, *callers]
+        request_id = runtime.rng.getrandbits(63)
+        request = _Request(request_id, runtime.get_monotonic_s(), callers, witnesses)
         self._request = request
-        runtime.broadcast(select_witnesses(self._context), CommitRequest(request.request_id))
+        runtime.broadcast(witnesses, CommitRequest(request_id))
         runtime.call_later(COMMIT_REPORT_TIMEOUT_S, lambda: self._expire_request(request))
 
     def _expire_request(self, request: _Request) -> None:
-        if request is self._request:
-            self._request = None
-            for caller in request.callers:
-                self._run_barrier(caller.callback)
+        if request is not self._request:
+            return
+        context, callers = self._context, request.callers
+        request.is_overdue, request.callers = True, []
+        for caller in callers:
+            self._run_barrier(caller.callback)
+        if not callers:
+            servers = select_witnesses(context, spare_count=context.manifest.fault_limit)
+            receivers = [server for server in servers if server not in request.witnesses]
+            context.runtime.broadcast(receivers, CommitRequest(request.request_id))
 
     def _run_barrier(self, callback: Callable[[bool], None]) -> None:
-        called_at_s, log = self._context.runtime.get_monotonic_s(), self._context.log
+        called_at_s = self._context.runtime.get_monotonic_s()
 
         def finish_barrier(has_passed: bool) -> None:
-            if has_passed and called_at_s > self._barrier_at_s:
-                self._barrier_at_s = called_at_s
-                self._barrier_prefix = log.committed_size, log.get_root(log.committed_size)
+            if has_passed:
                 self._current_at_s = max(self._current_at_s, called_at_s)
             callback(has_passed)
 
         self._barrier.add_callback(finish_barrier)
+
+    def _record_barrier(self, started_s: float) -> None:
+        """Report any passed barrier, since the next one cannot start within BARRIER_INTERVAL_S."""
+        if started_s > self._barrier_at_s and uses_witnesses(self._context.manifest):
+            log = self._context.log
+            self._barrier_at_s = started_s
+            self._barrier_prefix = log.committed_size, log.get_root(log.committed_size)
+            self._send_reports()
 
     def _send_reports(self) -> None:
         for server, (request_id, arrived_at_s) in list(self._unanswered_requests.items()):
@@ -146,6 +177,9 @@ class RecentCommits:
                 report = CommitReport(request_id, *self._barrier_prefix, age_s)
                 self._context.runtime.send(server, report)
                 del self._unanswered_requests[server]
+
+    def _report_or_run_barrier(self) -> None:
+        self._send_reports()
         if self._unanswered_requests and not self._is_barrier_pending:
             self._is_barrier_pending = True
             self._run_barrier(self._answer_requests)
@@ -153,6 +187,6 @@ class RecentCommits:
     def _answer_requests(self, has_passed: bool) -> None:
         self._is_barrier_pending = False
         if has_passed:
-            self._send_reports()
+            self._report_or_run_barrier()
         else:
             self._unanswered_requests.clear()  # Each sender runs its own barrier.

@@ -290,6 +290,10 @@ class Replica:
         """
         self._recent_commits.add_callback(max_age_s, callback)
 
+    def renew_commit_confirmation(self, max_age_s: float) -> None:
+        """Like `confirm_commits`, but in advance of any caller, and without 2n² messages."""
+        self._recent_commits.renew_confirmation(max_age_s)
+
     def confirm_branch(self, callback: Callable[[bool], None]) -> None:
         """Pass `callback`, within 3 s, whether the peers rule out a recovery."""
         self._barrier.add_branch_callback(callback, self.is_live)

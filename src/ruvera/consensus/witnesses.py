@@ -51,14 +51,17 @@ def uses_witnesses(manifest: Manifest) -> bool:
     return manifest.server_count >= MIN_SERVER_COUNT and uses_endorsers(manifest)
 
 
-def select_witnesses(context: ReplicaContext) -> list[int]:
-    """Return f + 1 live servers. Prefer the leader's region, whose loss delays receipts anyway."""
+def select_witnesses(context: ReplicaContext, spare_count: int = 0) -> list[int]:
+    """Return f + 1 live servers, and then `spare_count` further ones.
+
+    Prefer the leader's region, whose loss delays receipts anyway.
+    """
     avoided = {context.term_owner, *context.lagging_servers, *context.surge_endorsers}
     region = context.get_region(context.term_owner)
     servers = sorted(
         context.live_servers, key=lambda i: (i in avoided, context.get_region(i) != region)
     )
-    return servers[: context.manifest.fault_limit + 1]
+    return servers[: context.manifest.fault_limit + 1 + spare_count]
 
 
 class Witnesses:

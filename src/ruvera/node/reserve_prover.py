@@ -156,7 +156,7 @@ class ReserveProver:
         """Confirm the commits while voting lasts, so that a roster waits for no read barrier."""
         state = self._machine.committed
         if self._replica.is_live and state.phase is Phase.OPEN and state.grace_ended_index is None:
-            self._replica.confirm_commits(RENEWAL_AGE_S, lambda _is_confirmed: None)
+            self._replica.renew_commit_confirmation(RENEWAL_AGE_S)
 
     def _may_sign(self, request: ReserveRequest) -> bool:
         """Return whether the ledger needs no voter of `request` for its reserve."""
