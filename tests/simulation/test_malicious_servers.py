@@ -143,6 +143,8 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
         devices = election.add_devices(24)
         election.world.run_for(20)
         wait_for_receipts_or_deposits(election, devices)
+        # All of `devices` may have deposited, and only a genuine opening can be replayed.
+        wait_for_receipts_or_deposits(election, election.add_devices(20))
         attacker = election.attackers[FOLLOWER]
 
         def submit_false_entries(entry_types):
