@@ -232,7 +232,7 @@ def fuzz_server_reports(rng: Random) -> Iterator[None]:
             request = ReserveRequest(bytes(2 * JOIN_KEY_SIZE))
             digest = compute_reserve_digest(election.manifest.digest, request.join_keys)
             signature = election.configuration.identities[0].signing_key.sign(digest)
-            messages = LoadReport(90, 500, True, True), request, ReserveStatement(digest, signature)
+            messages = LoadReport(90, 500, True), request, ReserveStatement(digest, signature)
             election.wait_until(election.fetch_election_key, 30, "election key")
             election.add_devices(40, spread_s=8)
             for _ in range(2000):

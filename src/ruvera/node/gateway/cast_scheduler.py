@@ -139,7 +139,9 @@ class CastScheduler:
         """Admit queued casts up to the limit, and look for a peer with a shorter queue."""
         if self._queue and self._availability.is_available():
             self._enqueue_held_casts()
-            self._balancer.query_peer()
+            # No gateway seats such a cast sooner, and a redirect would make it deposit exclusively.
+            if self._queue and not self._is_needed_for_reserve(self._queue.get_first()):
+                self._balancer.query_peer()
             self.schedule_admissions()
 
     def enforce_session_limit(self) -> None:
@@ -169,9 +171,11 @@ class CastScheduler:
     def _admits_cast(self, cast: Cast) -> bool:
         admitted_count = len(self._admitted)
         return self._load.limit.admits_voter(admitted_count) and (
-            admitted_count < MAX_ADMITTED_WITHOUT_RESERVE
-            or not self._context.state.is_needed_for_reserve(cast.voter_index)
+            admitted_count < MAX_ADMITTED_WITHOUT_RESERVE or not self._is_needed_for_reserve(cast)
         )
+
+    def _is_needed_for_reserve(self, cast: Cast) -> bool:
+        return self._context.state.is_needed_for_reserve(cast.voter_index)
 
     def _may_be_replay(self, cast: Cast) -> bool:
         """Return whether the voter has another cast here, or has already missed a cluster."""
