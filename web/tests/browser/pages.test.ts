@@ -130,6 +130,7 @@ describe("voter page", () => {
       "is_exclusive",
       "earlier_deposit",
       "preceding_deposit_digest",
+      "spare_attempt",
     ];
     expect(Object.keys(getItem(await readStoredStates(page), 0) as object)).toEqual(fieldNames);
     await election.castPythonBallots();
