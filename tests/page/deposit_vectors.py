@@ -8,6 +8,7 @@ from ruvera.election.manifest import encode_manifest
 from ruvera.page.site import pin_manifest
 from ruvera.protocol import frames
 from ruvera.protocol.deposit import compute_deposit_digest
+from ruvera.protocol.reserve_proof import Claim, pack_join_keys
 from ruvera.serialization import encode
 from tests.page.device_vectors import MEMBER_COUNT, Recorder
 from tests.support.clusters import (
@@ -66,6 +67,15 @@ def record_exclusive_deposit(recorder: Recorder) -> None:
         }.items():
             description = f"{type(frame).__name__} whose reserve proof has {name}"
             recorder.add_invalid(description, replace(frame, **{field: reserve_proof}))
+    for name, listed_headers, signers, claim in [
+        ("", headers, None, Claim.OVERLOAD),
+        (" for other joins", [x for x in headers if x.voter_index], None, Claim.OVERLOAD),
+        (" by one signer", headers, [0], Claim.OVERLOAD),
+        (" of the reserve's claim", headers, None, Claim.RESERVE),
+    ]:
+        signatures = sign_reserve(ledger.election, listed_headers, signers, claim)
+        overload = frames.OverloadProven(pack_join_keys(listed_headers), signatures)
+        (recorder.add_invalid if name else recorder.add_valid)(f"overload proof{name}", overload)
     recorder.add_valid("roster after an exclusive deposit", EXCLUSIVE, cluster.roster)
     recorder.add_valid("roster after a fallback", *fallback, cluster.roster)
     recorder.add_valid("upgraded fallback", *fallback, EXCLUSIVE)

@@ -16,7 +16,7 @@ from ruvera.protocol.frames import (
 )
 from ruvera.serialization import encode
 from tests.simulation.harness.device_socket import DeviceSocket
-from tests.simulation.harness.gateways import restrict_gateways
+from tests.simulation.harness.gateways import collect_overload_proofs, restrict_gateways
 from tests.simulation.harness.scenarios import add_voters, assert_counted, withhold_tickets
 
 GATEWAY = 2
@@ -168,4 +168,21 @@ def test_voter_who_is_referred_to_a_second_false_queue_is_counted(
     socket.send_to_device(encode(RetryAfter(0, accomplice)))
     election.wait_until(lambda: device.deposit_s, grace_s - referral_delay_s, "deposit")
     assert list_cast_sockets(election, device)[1].host.index == accomplice
+    assert_counted(election, [device])
+
+
+@pytest.mark.parametrize("grace_s", [30, 260])
+def test_voter_with_a_slow_clock_whose_false_queue_has_a_proof_is_counted(
+    election, monkeypatch, grace_s
+):
+    claim_queues(monkeypatch, [GATEWAY])
+    for node in election.world.list_programs():
+        node.context.reserve.is_overloaded = lambda: True
+    election.schedule_close(2)
+    [device] = add_voters(election, 1, region=GATEWAY, clock_offset_s=-3600)
+    election.wait_until(lambda: list_cast_sockets(election, device), 10, "Hello")
+    [socket] = list_cast_sockets(election, device)
+    socket.send_to_device(encode(*collect_overload_proofs(election, 0, socket.hello)))
+    election.wait_until(lambda: device.deposit_s, grace_s, "deposit")
+    assert device.deposit_s > device.row.arrival_s + 2 / 3 * grace_s - 1
     assert_counted(election, [device])

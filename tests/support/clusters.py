@@ -22,7 +22,7 @@ from ruvera.protocol.device_step import Step
 from ruvera.protocol.digests import compute_permit_digest
 from ruvera.protocol.evidence import encode_evidence, verify_draft
 from ruvera.protocol.outcome import CastResult
-from ruvera.protocol.reserve_proof import compute_reserve_digest, pack_join_keys
+from ruvera.protocol.reserve_proof import Claim, compute_reserve_digest, pack_join_keys
 from ruvera.protocol.roster import build_roster
 from ruvera.serialization import encode
 from tests.support.amendments import sign_next_amendment
@@ -49,9 +49,10 @@ def sign_reserve(
     election: TestElection,
     headers: Iterable[frames.JoinHeader],
     signers: Iterable[int] | None = None,
+    claim: Claim = Claim.RESERVE,
 ) -> bytes:
     """Return the reserve proof of `headers` by `signers`, by default the first f + 1 servers."""
-    digest = compute_reserve_digest(election.manifest.digest, pack_join_keys(headers))
+    digest = compute_reserve_digest(election.manifest.digest, pack_join_keys(headers), claim)
     return pack_signatures(
         ServerSignature(index, election.identities[index].signing_key.sign(digest))
         for index in (range(election.manifest.fault_limit + 1) if signers is None else signers)

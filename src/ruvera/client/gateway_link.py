@@ -68,6 +68,8 @@ class GatewayLink:
         self.retry_policy = retry_policy
         self.progress_timeout_s = PROGRESS_TIMEOUT_S
         self.queued_timeout_s = QUEUED_PROGRESS_TIMEOUT_S
+        # The loop time until which a proven overload replaces that timeout.
+        self.proven_until_s = -inf
         self.is_gateway_busy = False
         self._preferred_servers: list[ServerInfo] = []
         self._referring_servers: list[ServerInfo] = []
@@ -113,6 +115,8 @@ class GatewayLink:
                 self._get_queued_timeout_s() if self._was_queued else self.progress_timeout_s
             )
             self._progress_deadline_s = self._progress_s + timeout_s
+            if self._was_queued:
+                self._progress_deadline_s = max(self._progress_deadline_s, self.proven_until_s)
             # On a slow link, even an immediate answer takes longer than the slack.
             self._is_timeout_routine = delay_s == 0 and self.gateway.round_trip_s > FRAME_SLACK_S
             if delay_s > 0 or self.gateway.round_trip_s <= SLOW_ROUND_TRIP_S:

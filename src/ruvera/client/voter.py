@@ -356,6 +356,7 @@ class VoterClient:
         link.queued_timeout_s = compute_queued_timeout_s(
             self.device.get_time_until_grace_end_s(), link.progress_timeout_s
         )
+        link.proven_until_s = asyncio.get_running_loop().time() + self.device.get_proven_wait_s()
         link.expect_frame(step.next_frame_s, step.wait_reason)
         for reply in step.frames:
             await link.send(reply)

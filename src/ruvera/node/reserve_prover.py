@@ -1,4 +1,4 @@
-"""Collects and signs the proofs of the reserve. See `protocol.reserve_proof`."""
+"""Collects and signs the proofs of the reserve and of an overload. See `protocol.reserve_proof`."""
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
@@ -17,7 +17,12 @@ from ruvera.ledger.machine import ElectionMachine
 from ruvera.ledger.state import Phase
 from ruvera.node.liveness import LivenessMonitor
 from ruvera.node.timing import PEER_TIMEOUT_S
-from ruvera.protocol.reserve_proof import JOIN_KEY_SIZE, compute_reserve_digest, list_voter_indexes
+from ruvera.protocol.reserve_proof import (
+    JOIN_KEY_SIZE,
+    Claim,
+    compute_reserve_digest,
+    list_voter_indexes,
+)
 from ruvera.runtime import Runtime, call_periodically
 from ruvera.serialization import Bytes32, Record, Signature
 
@@ -37,9 +42,10 @@ ServerSelector = Callable[[int, Collection[int]], list[int]]
 
 
 class ReserveRequest(Record, frozen=True, tag="reserve_request"):
-    """Asks for a ReserveStatement. A server whose ledger lacks the reserve does not answer."""
+    """Asks for a ReserveStatement. A server for which `claim` does not hold does not answer."""
 
     join_keys: Annotated[bytes, Meta(max_length=MAX_CLUSTER_SIZE * JOIN_KEY_SIZE)]
+    claim: Claim = Claim.RESERVE
 
 
 class ReserveStatement(Record, frozen=True, tag="reserve_statement"):
@@ -76,6 +82,8 @@ class ReserveProver:
         send_indirectly: Callable[[int, Record], None],
         count_usable_reserve: Callable[[], int],
     ) -> None:
+        # The gateway sets this to the condition of Claim.OVERLOAD.
+        self.is_overloaded: Callable[[], bool] = lambda: False
         self._runtime = runtime
         self._manifest = manifest
         self._machine = machine
@@ -101,14 +109,20 @@ class ReserveProver:
         )
 
     def collect_proof(
-        self, join_keys: bytes, select_servers: ServerSelector, on_proof: Callable[[bytes], None]
+        self,
+        join_keys: bytes,
+        select_servers: ServerSelector,
+        on_proof: Callable[[bytes], None],
+        claim: Claim = Claim.RESERVE,
     ) -> None:
         """Call `on_proof` once f + 1 servers have signed `join_keys`, which may be now or never."""
-        digest = compute_reserve_digest(self._manifest.digest, join_keys)
+        digest = compute_reserve_digest(self._manifest.digest, join_keys, claim)
         if collection := self._collections.get(digest):
             collection.callbacks.append(on_proof)
             return
-        collection = _Collection(ReserveRequest(join_keys), digest, select_servers, [on_proof])
+        collection = _Collection(
+            ReserveRequest(join_keys, claim), digest, select_servers, [on_proof]
+        )
         self._collections[digest] = collection
         self._request_statements(collection, 0)
 
@@ -144,12 +158,18 @@ class ReserveProver:
     ) -> None:
         """Call `on_statement` now if the commits are confirmed, after a confirmation, or never."""
 
+        def sign_claim() -> None:
+            digest = compute_reserve_digest(self._manifest.digest, request.join_keys, request.claim)
+            on_statement(ReserveStatement(digest, self._signing_key.sign(digest)))
+
         def handle_confirmation(is_confirmed: bool) -> None:
             if is_confirmed and self._may_sign(request):
-                digest = compute_reserve_digest(self._manifest.digest, request.join_keys)
-                on_statement(ReserveStatement(digest, self._signing_key.sign(digest)))
+                sign_claim()
 
-        if self._may_sign(request):
+        if request.claim is Claim.OVERLOAD:
+            if self.is_overloaded():  # A commit that this ledger lacks can only delay the close.
+                sign_claim()
+        elif self._may_sign(request):
             self._replica.confirm_commits(MAX_COMMIT_AGE_S, handle_confirmation)
 
     def _renew_confirmation(self) -> None:

@@ -21,7 +21,7 @@ from ruvera.election.receipt import (
 from ruvera.errors import InputError, InvariantError, VerificationError
 from ruvera.protocol import frames
 from ruvera.protocol.attempts import create_attempt, create_seat, split_ballot
-from ruvera.protocol.cast_clock import CastClock
+from ruvera.protocol.cast_clock import CAST_TIMEOUT_S, CastClock
 from ruvera.protocol.decline import decline_roster
 from ruvera.protocol.depositor import Depositor, DepositProof
 from ruvera.protocol.device_state import Attempt, Seat, StateCipher, load_device_state
@@ -35,6 +35,7 @@ from ruvera.protocol.frames import DEFAULT_NEXT_FRAME_S, WaitReason
 from ruvera.protocol.join import PreparedJoin, get_ballot_key, prepare_join
 from ruvera.protocol.member import Member
 from ruvera.protocol.outcome import build_result
+from ruvera.protocol.reserve_proof import verify_overload_proof
 from ruvera.protocol.roster import derive_cluster
 from ruvera.protocol.server_claims import ServerClaims
 from ruvera.protocol.shares import ShareExchange, prepare_polynomial
@@ -46,6 +47,8 @@ from ruvera.serialization import encode
 
 # An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 QUEUED_SLACK_S = 5.0
+# In a proven overload, the rest of the grace and of the cast's time is left to a second gateway.
+PROVEN_WAIT_SHARE = 2 / 3
 
 
 class Device:
@@ -80,6 +83,9 @@ class Device:
             manifest, self._voter_key.public_key, self._state, clock, claims, self._depositor
         )
         self._tracker.election_key = election_key
+        self._is_overload_proven = False
+        # A join that precedes the cast, so that a gateway may have an old overload proof of it.
+        self._earlier_join: frames.Join | None = None
         self._response_time_ms = 0
         self._busy_next_frame_s = 0.0
         self._default_next_frame_s = DEFAULT_NEXT_FRAME_S
@@ -192,6 +198,11 @@ class Device:
         """
         return self._manifest.grace_s - max(self.wall_clock() - self._tracker.closes_at_s, 0.0)
 
+    def get_proven_wait_s(self) -> float:
+        """Return for how much longer a proven overload justifies a queue, which may be negative."""
+        available_s = min(self._manifest.grace_s, CAST_TIMEOUT_S) if self._is_overload_proven else 0
+        return PROVEN_WAIT_SHARE * available_s - self._clock.get_max_choice_age_s()
+
     def open(self) -> Step:
         """Record that the voter has opened the ballot. A stored cast is suspended until `cast`."""
         self._tracker.status, self._tracker.is_casting, self._depositor.proof = None, False, None
@@ -233,6 +244,8 @@ class Device:
             state.encrypted_choice, state.cast_digests = self._cipher.encrypt(slots), ()
         state.is_deposit_reused |= choice is not None and state.deposit is not None
         self._clock.start_cast(is_resumed=choice is None)
+        self._is_overload_proven = False
+        self._earlier_join = None if state.attempt is None else state.attempt.join
         self._tracker.is_casting = True
         # Only a Welcome can show whether a voter who began after the closing time is too late.
         if self._clock.has_begun_in_time(self._tracker.closes_at_s):
@@ -322,6 +335,11 @@ class Device:
         elif isinstance(frame, frames.ReserveCertified):
             self._depositor.accept_certificate(frame.certificate)
             step = Step()
+        elif isinstance(frame, frames.OverloadProven):
+            attempt = self._get_attempt()
+            verify_overload_proof(self._manifest, attempt.join.header, frame)
+            self._is_overload_proven = attempt.join != self._earlier_join
+            step = Step(wait_reason=WaitReason.QUEUED)
         elif isinstance(frame, frames.Deposited):
             step = self._depositor.handle_proof(frame, self.gateway_name)
         elif not self._depositor.may_deal:

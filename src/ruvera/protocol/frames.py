@@ -198,6 +198,13 @@ class ReserveCertified(Record, frozen=True, tag="reserve_certified"):
     certificate: bytes
 
 
+class OverloadProven(Record, frozen=True, tag="overload_proven"):
+    """Lets a queued device keep its gateway for longer. `join_keys` has its join."""
+
+    join_keys: bytes
+    proof: bytes
+
+
 class DepositRequest(Record, frozen=True, tag="deposit_request"):
     """A request for a Deposit before the device's timer, or for the upgrade of its fallback.
 
@@ -413,6 +420,7 @@ ServerFrame = (
     | DepositRequest
     | Deposited
     | ReserveCertified
+    | OverloadProven
 )
 ClusterReply = Deal | Confirm | Release | Complaint | Progress | Dissolve
 DeviceFrame = Open | Hello | ClusterReply | Present | Deposit

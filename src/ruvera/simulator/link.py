@@ -22,6 +22,7 @@ _CONTROL_TAGS = frozenset(
         "open",
         "welcome",
         "reserve_certified",
+        "overload_proven",
         "decline_request",
     }
 )

@@ -9,6 +9,7 @@ from ruvera.node.gateway.cast import Cast
 from ruvera.node.gateway.cast_scheduler import CastScheduler
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.protocol import frames
+from ruvera.protocol.reserve_proof import Claim, pack_join_keys
 from ruvera.serialization import encode
 from tests.simulation.harness.device_socket import DeviceSocket, Frame
 from tests.simulation.harness.election import SimulatedElection
@@ -79,3 +80,15 @@ def restrict_gateways(election: SimulatedElection, servers: Iterable[int]) -> It
     election.unreachable_servers = set(range(len(election.world.hosts))) - set(servers)
     yield
     election.unreachable_servers = set()
+
+
+def collect_overload_proofs(election, server, hello):
+    """Return the frames that `server` can build for `hello` within 3 s."""
+    node, proofs = election.world.hosts[server].program, []
+    join_keys, select_servers = (
+        pack_join_keys([hello.join.header]),
+        node.placement.select_nearest_servers,
+    )
+    node.context.reserve.collect_proof(join_keys, select_servers, proofs.append, Claim.OVERLOAD)
+    election.world.run_for(3)
+    return [frames.OverloadProven(join_keys, proof) for proof in proofs]

@@ -49,6 +49,8 @@ export class GatewayLink {
   isGatewayBusy = false;
   progressTimeoutMs = PROGRESS_TIMEOUT_MS;
   queuedTimeoutMs = QUEUED_PROGRESS_TIMEOUT_MS;
+  /** The time of `performance.now` until which a proven overload replaces that timeout. */
+  provenUntilMs = -Infinity;
   readonly #dialer: Dialer;
   #nextConnection: Connection | null = null;
   #connecting: AbortController | null = null;
@@ -193,7 +195,8 @@ export class GatewayLink {
     const factor = QUEUED_TIMEOUT_FACTOR ** Math.max(this.#queueingServers.size - 1, 0);
     const queuedTimeoutMs = Math.min(factor * this.queuedTimeoutMs, QUEUED_PROGRESS_TIMEOUT_MS);
     const timeoutMs = this.#wasQueued ? queuedTimeoutMs : this.progressTimeoutMs;
-    return Math.max(0, this.#progressMs + timeoutMs - performance.now());
+    const provenUntilMs = this.#wasQueued ? this.provenUntilMs : 0;
+    return Math.max(0, Math.max(this.#progressMs + timeoutMs, provenUntilMs) - performance.now());
   }
 
   #connectToNextServer(): void {

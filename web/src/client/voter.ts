@@ -324,6 +324,7 @@ export class VoterClient {
       const remainingMs = device.getTimeUntilGraceEndMs();
       link.isGatewayBusy = device.isGatewayBusy;
       link.queuedTimeoutMs = computeQueuedTimeoutMs(remainingMs, link.progressTimeoutMs);
+      link.provenUntilMs = performance.now() + device.getProvenWaitMs();
       // Neither wait is shorter on another gateway.
       const isQueued = step.waitReason === "queued" || step.waitReason === "set";
       link.expectFrame(step.nextFrameMs ?? DEFAULT_NEXT_FRAME_MS, isQueued);

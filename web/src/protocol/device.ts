@@ -53,6 +53,7 @@ import {
 } from "./frames.ts";
 import { createAttempt, type PreparedJoin, prepareJoin, replaceExchangeKey } from "./join.ts";
 import { createSeat, Member } from "./member.ts";
+import { verifyOverloadProof } from "./reserve-proof.ts";
 import { hashRoster } from "./roster.ts";
 import { ServerClaims } from "./server-claims.ts";
 import { StatusTracker } from "./status-tracker.ts";
@@ -61,6 +62,8 @@ import type { BallotStatus } from "./welcome.ts";
 
 // An overloaded gateway's heartbeats are late, and a failover would only add to the load.
 const QUEUED_SLACK_MS = 5000;
+// In a proven overload, the rest of the grace and of the cast's time is left to a second gateway.
+const PROVEN_WAIT_SHARE = 2 / 3;
 // One for the attempt, and one for the spare.
 const PREPARED_JOIN_COUNT = 2;
 
@@ -84,6 +87,7 @@ export class Device {
   readonly #pendingGenerators: Point[] = [BASE, VALUE_GENERATOR];
   readonly #preparedJoins: PreparedJoin[] = [];
   #warmUpCount = 0;
+  #isOverloadProven = false;
   #responseTimeMs = 0;
   #busyNextFrameMs = 0;
   #defaultNextFrameMs = DEFAULT_NEXT_FRAME_MS;
@@ -194,6 +198,13 @@ export class Device {
     return 1000 * this.manifest.graceS - Math.max(Date.now() - 1000 * this.#tracker.closesAtS, 0);
   }
 
+  /** Returns for how much longer a proven overload justifies a queue, which may be negative. */
+  getProvenWaitMs(): number {
+    const availableMs = Math.min(1000 * this.manifest.graceS, CAST_TIMEOUT_MS);
+    const waitMs = this.#isOverloadProven ? PROVEN_WAIT_SHARE * availableMs : 0;
+    return waitMs - this.#tracker.clock.getMaxChoiceAgeMs();
+  }
+
   /** Returns whether the voter began before the closing time, by a Welcome or by this clock. */
   hasBegunInTime(): boolean {
     return this.#tracker.clock.hasBegunInTime(this.#tracker.closesAtS);
@@ -263,6 +274,7 @@ export class Device {
     const state = this.#state;
     eraseCast(state);
     this.#depositor.startCast();
+    this.#isOverloadProven = false;
     state.cast_id = confirmation?.castId ?? null;
     state.cast_digests = [];
     if (state.receipt) return this.handleReceipt(state.receipt);
@@ -398,6 +410,10 @@ export class Device {
     } else if (frame.tag === "reserve_certified") {
       await this.#depositor.acceptCertificate(frame.certificate);
       step = {};
+    } else if (frame.tag === "overload_proven") {
+      await verifyOverloadProof(this.manifest, attempt.join.header, frame.joinKeys, frame.proof);
+      this.#isOverloadProven = !attempt.seat; // A seat may be an earlier cast's.
+      step = { waitReason: "queued" };
     } else if (frame.tag === "deposited") {
       step = await this.#handleDepositProof(frame);
     } else if (!canDeal(this.#state)) {

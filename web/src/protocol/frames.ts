@@ -165,6 +165,7 @@ export const ServerFrame = z.union([
   DepositRequest,
   Deposited,
   defineRecord({ tag: z.literal("reserve_certified"), certificate: Bytes }),
+  defineRecord({ tag: z.literal("overload_proven"), joinKeys: Bytes, proof: Bytes }),
 ]);
 export type ServerFrame = z.output<typeof ServerFrame>;
 export type ClusterRequest = Extract<ServerFrame, { clusterId: Uint8Array }>;

@@ -129,6 +129,28 @@ describe("GatewayLink", () => {
     link.close();
   });
 
+  test.each([
+    [true, 173],
+    [false, 45],
+  ])(
+    "in a proven overload, leaves a gateway (queued: %s) after %i s",
+    async (isQueued, timeoutS) => {
+      const { link } = await createLink();
+      link.queuedTimeoutMs = 87_000;
+      link.provenUntilMs = performance.now() + 173_000;
+      const { connection } = link;
+      let elapsedS = 0;
+      for (; link.connection === connection && elapsedS < 285; elapsedS++) {
+        link.expectFrame(1250, isQueued);
+        await vi.advanceTimersByTimeAsync(1000);
+        connection?.frames.push(new Uint8Array(1));
+        await link.receive();
+      }
+      expect(elapsedS).toBe(timeoutS);
+      link.close();
+    },
+  );
+
   test("leaves a referred queue after 12 s although a late heartbeat cancels a failover", async () => {
     const { link, open } = await createLink();
     link.queuedTimeoutMs = 12_000;

@@ -26,6 +26,7 @@ import {
 import { Device } from "../../src/protocol/device.ts";
 import { computeCommitmentDigest, computeJoinId } from "../../src/protocol/digests.ts";
 import { Deposit } from "../../src/protocol/frames.ts";
+import { packJoinKeys } from "../../src/protocol/reserve-proof.ts";
 import { decodeMessage } from "../../src/serialization.ts";
 import { depositElection, getDeviceVector, peerElection, vectors } from "../support/vectors.ts";
 
@@ -74,8 +75,8 @@ async function verifyDeposit({ public: part, shares }: Deposit): Promise<string[
 }
 
 /** Returns the reserve certificate of the first f + 1 servers, packed as in a checkpoint. */
-function signReserve(): Uint8Array {
-  const digest = hashFields("reserve", manifest.digest, new Uint8Array());
+function signReserve(claim = "reserve", joinKeys: Uint8Array = new Uint8Array()): Uint8Array {
+  const digest = hashFields(claim, manifest.digest, joinKeys);
   const seeds = vectors.deposits.serverSeeds.slice(0, manifest.faultLimit + 1);
   return concatBytes(
     ...seeds.flatMap((seed, index) => [
@@ -310,4 +311,25 @@ test("an unproven fallback is upgraded instead of a replacement of its join", as
   await device.replaceJoin();
   const hello = await device.buildHello(0);
   expect(hello).toMatchObject({ join: deposit.public.join, depositKind: "exclusive" });
+});
+
+test("an overload proof justifies a queue for two thirds of the grace, in its own cast", async () => {
+  const device = await startCast();
+  const hello = await device.buildHello(0);
+  const joinKeys = packJoinKeys(hello.tag === "hello" ? [hello.join.header] : []);
+  const frame = encode(["overload_proven", joinKeys, signReserve("overload", joinKeys)]);
+  expect(device.getProvenWaitMs()).toBeLessThanOrEqual(0);
+  await device.handleFrame(frame);
+  const expectedMs = (2000 * manifest.graceS) / 3;
+  expect(device.getProvenWaitMs()).toBeLessThanOrEqual(expectedMs);
+  expect(device.getProvenWaitMs() + device.getCastDurationMs()).toBeGreaterThan(expectedMs - 1000);
+
+  const reloaded = new Device(manifest, credential, election);
+  reloaded.load((await device.sendDeposit()).state ?? null);
+  reloaded.resume();
+  await reloaded.handleFrame(frame);
+  expect(reloaded.getProvenWaitMs()).toBeLessThanOrEqual(0);
+  await device.cast([[1]]);
+  await expect(device.handleFrame(frame)).rejects.toThrow("not proven for this device's join");
+  expect(device.getProvenWaitMs()).toBeLessThanOrEqual(0);
 });

@@ -21,6 +21,7 @@ from ruvera.node.gateway.dissolve_outbox import DissolveOutbox
 from ruvera.node.gateway.idle_sessions import IdleSessions
 from ruvera.node.gateway.ledger_events import LedgerEvents
 from ruvera.node.gateway.load_control import LoadControl
+from ruvera.node.gateway.overload_prover import OverloadProver
 from ruvera.node.gateway.peer_events import PeerEvents
 from ruvera.node.gateway.receipts import needs_receipt_barrier
 from ruvera.node.gateway.reserve_certifier import ReserveCertifier
@@ -65,6 +66,7 @@ class Gateway:
         self._outbox = DissolveOutbox(context)
         self._casts = casts = CastTable()
         self._certifier = ReserveCertifier(context, placement, casts)
+        self._overload_prover = OverloadProver(context, placement, clock, casts.queue)
         self._idle = IdleSessions(context, clock, recorder, self._certifier.get_certificate)
         self._queue, availability = casts.queue, self._availability
         self._sessions = SessionTable(self._idle, casts)
@@ -328,6 +330,8 @@ class Gateway:
         self.load.adjust_limit()
         self.load.update_heartbeat_policy()
         self._scheduler.serve_queue()
+        if self._queue:
+            self._overload_prover.timer.start()
 
     def _redirect_sessions(self, now_s: float) -> None:
         due_casts = [cast for cast in self._queue if self._availability.is_hold_over(cast, now_s)]
