@@ -97,7 +97,7 @@ def test_all_devices_deposit_exclusively_after_two_seconds_without_a_reserve(ele
 @pytest.mark.usefixtures("full_reserve")
 def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, monkeypatch):
     monkeypatch.setattr(deposit_backlog, "MIN_RATE", len(election.world.hosts))
-    set_loads(election, {1: 0.5})
+    set_loads(election, {1: 0.65})
     send_fallbacks(election, range(100, 124))
     for duration_s, expected_count in [(0.7, 10), (8, 18)]:
         election.world.run_for(duration_s)
@@ -109,9 +109,18 @@ def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, m
 def test_loaded_gateways_budget_follows_the_seated_casts(
     election, monkeypatch, voter_rate, expected_count
 ):
-    set_loads(election, {1: 0.5})
+    set_loads(election, {1: 0.65})
     traffic_meter = election.world.hosts[1].program.placement.traffic
     monkeypatch.setattr(traffic_meter, "get_voter_rate", lambda: voter_rate)
+    send_fallbacks(election, range(100, 124))
+    election.world.run_for(1)
+    assert count_recorded_fallbacks(election) == expected_count
+
+
+@pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize(("lag_s", "expected_count"), [(0.01, 24), (0.025, 2)])
+def test_half_loaded_gateway_has_a_budget_only_while_it_lags(election, lag_s, expected_count):
+    set_loads(election, {1: 0.5}, lag_s)
     send_fallbacks(election, range(100, 124))
     election.world.run_for(1)
     assert count_recorded_fallbacks(election) == expected_count
@@ -126,7 +135,7 @@ def test_departed_members_share_the_budget_after_the_connected_ones(election):
         device.answers_heartbeats = False
     election.world.run_for(30)
     connected_devices = send_fallbacks(election, range(120, 122))
-    cpu_shares[1] = 0.5
+    cpu_shares[1] = 0.65
     election.world.run_for(3)
     assert count_recorded_fallbacks(election) == len(connected_devices)
     assert all(map(election.get_state().has_deposit, range(120, 122)))
