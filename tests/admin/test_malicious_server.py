@@ -213,6 +213,23 @@ async def test_one_server_cannot_forge_omit_or_replace_an_amendment(ledger, bodi
         assert log.entries == [first, second]
 
 
+@pytest.mark.parametrize("total_count", [1, 2])
+async def test_next_page_is_read_unless_two_servers_state_the_end(ledger, bodies, total_count):
+    for voter_index in (1, 2):
+        append_amendment(ledger, "revoke", voter_index=voter_index)
+    entries = ledger.state.amendments.entries
+    first, second = (
+        AmendmentPage([entry], total_count, ledger.prove_entry(index))
+        for entry, index in zip(entries, ledger.state.amendment_indexes, strict=True)
+    )
+    bodies["/v1/amendments?start=0"] = [replace(first, total_count=1), first, first]
+    bodies["/v1/amendments?start=1"] = [second] * 3
+    log = AmendmentLog(ledger.manifest)
+    async with ApiClient(ledger.manifest) as api:
+        await fetch_amendments(api, log)
+    assert log.entries == entries[:total_count]
+
+
 def build_status_response(ledger):
     manifest = ledger.manifest
     fields = {item.name: 0 for item in msgspec.structs.fields(StatusResponse) if item.required}

@@ -14,12 +14,15 @@ from ruvera.errors import VerificationError
 
 async def fetch_amendments(api: ApiClient, log: AmendmentLog) -> None:
     """Append the committed amendments that `log` lacks."""
-    while amendments := await api.fetch_agreed_value(
-        f"/v1/amendments?start={len(log.entries)}",
-        AmendmentPage,
-        partial(_verify_amendment_page, log),
-        partial(_find_agreed_amendments, api.required_agreement_count),
-    ):
+    is_complete = False
+    while not is_complete:
+        start = len(log.entries)
+        amendments, is_complete = await api.fetch_agreed_value(
+            f"/v1/amendments?start={start}",
+            AmendmentPage,
+            partial(_verify_amendment_page, log),
+            partial(_find_agreed_amendments, api.required_agreement_count, start),
+        )
         for amendment in amendments:
             log.append(amendment)
 
@@ -50,19 +53,21 @@ def _verify_amendment_page(log: AmendmentLog, page: AmendmentPage) -> None:
 
 
 def _find_agreed_amendments(
-    required_count: int, pages: list[AmendmentPage]
-) -> list[Amended] | None:
+    required_count: int, start: int, pages: list[AmendmentPage]
+) -> tuple[list[Amended], bool] | None:
     """Return a list with which `required_count` pages begin, and which as many do not exceed.
 
     The proof does not suffice: a server can omit the latest amendments, or replace an earlier one
-    with another that the officer signed and the ledger rejected.
+    with another that the officer signed and the ledger rejected. Also return whether as many
+    pages state that no amendment follows the list, which saves a further read barrier.
     """
     lists = [page.amendments for page in pages]
     for candidate in lists:
         prefix_count = sum(items[: len(candidate)] == candidate for items in lists)
         end_count = sum(len(items) <= len(candidate) for items in lists)
         if min(prefix_count, end_count) >= required_count:
-            return candidate
+            last_count = sum(page.total_count <= start + len(candidate) for page in pages)
+            return candidate, not candidate or last_count >= required_count
     return None
 
 
