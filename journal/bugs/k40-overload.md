@@ -11,4 +11,6 @@
   `test_throttled_server_refuses_the_surplus_of_one_client_kind_and_serves_the_others`. `tests/client/test_api.py::test_servers_that_must_agree_are_asked_at_once`.
 - **Open: the delay.** On servers with a tenth of a core at over twice their capacity, no request was reset, but each that needs a read barrier took 1 to 5 s. `ruvera amend extend` makes about eleven reads in sequence:
   a server had its amendment after 9 s, the command confirmed it after 18 s, and it ended after 35 s. `ruvera status` took 6 to 13 s. The target is 10 s.
+  With a fifth of a core each and a mean lag of 60 ms, the extension still took 8, 18 and 31 s, and `status` 4 to 8 s. A new connection's first request takes about ten iterations of the event loop, and a barrier up to a second more.
+  The command now omits one or two reads of an empty last page. What is left to try: one `ApiClient` for the whole command instead of four, and the recovery in the amendments' page.
 - **Cost.** A flood of readers now gets one handshake in each iteration of the event loop on a full gateway too.

@@ -49,6 +49,8 @@ With the newest first and the deposit timer, the same load gave 15, 32; 48, 40 w
 | --- | --- |
 | 200 a second for 6 s, in windows of 10 s: the limit starts at 3,000; at 70 | 2, 57, 37, 47; 2, 36, 43, 43 |
 | 64 a second, and 400 sessions for each gateway: **reset while full**; evict after the handshake | 22, 21, 19, 14, 17; 20, 14, 11, 6, 1 |
+| 50 a second for 300 s, the overload of the run on 200 machines | 30, 30, 31, 33, 33, 30, then 20, 19, 16, 27 once queued devices move |
+| `--slowdown 20`, 46 a second, as in the regression test: **now**; 1.5 connections for each admission | 13, 17, 17, 20; 14, 11, 8, 8, which fails it |
 | 8 servers at 67 a second; two are cut off from second 30 to 75 | 40, 21, 33, 52 |
 | The same, and a busy unavailable gateway resets new connections | 40, 20, 30, 55 |
 | 96 a second for 60 s into the close, a quarter leaving, with the [held deposits' rules](held-deposits.md) | 15, 22; 36, 44, 35; all 6,260 counted |
