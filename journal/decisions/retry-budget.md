@@ -10,7 +10,14 @@ A gateway that answers can state any delay itself, so the 5 s after an answer or
 
 Both sides have the servers of ee0100fa. Five server processes share one core with eight busy loops, and carry 23 casts a second. They get 46 for 150 s. The runs alternate, on a machine with other load.
 
-REAL
+| Pair | Before: goodput a second in the last 50 s; refused connections a second | With the budget |
+| --- | --- | --- |
+| 1 | 28.2; 67 | 27.8; 23 |
+| 2 | 6.1; 646 | 1.6; 360 |
+| 3 | 3.8; 496 | 4.3; 285 |
+
+**These runs show fewer refusals, and no gain in goodput.** The core's speed varied with the other load, so the overload differed between runs.
+An earlier pair had 1.8 against 13.8, but its second side also stored held deposits on disk.
 
 `benchmarks/cpu_model.py` with five servers, a slowdown of 9 and 0.3 ms for a reset. Each row is one seed, stopped before its count. The variants are named by their delays after a reset.
 
@@ -39,18 +46,30 @@ The budget alone does not stop a collapse at 125 a second: lagging gateways then
   That weakens the bound on 200 servers that are silent: about 35 attempts instead of 15.
 - **The rotation after an unanswered referral.** It took a second sweep to return to the only reachable gateway, whose proof was then too old for one server to confirm. The device now returns at its third attempt.
 
-## The queue's timeout stays
+## The queue's timeout
 
-A queued device still changes its gateway once, after a third of the grace. An honest queue and [a false one](../bugs/k465-false-queue-and-slow-clock.md) send it the same frames, and its clock may be slow, so a second gateway must get its deposit in time.
-The change now obeys the budget, and the device keeps its queue until another gateway accepts it. A device that waits for a set follows the same timeouts, which makes one change instead of six.
+A queued device left its gateway after a third of the grace. An honest queue and [a false one](../bugs/k465-false-queue-and-slow-clock.md) send it the same frames, and its clock may be slow, so a second gateway must get its deposit in time.
+Once queues are 87 s long, those moves double the handshakes and the deposits. The row above without the timeout had shorter waits, and misled us into keeping it at first.
+
+**Choice: an overload proof.** A server signs a batch of 50 join keys only before the closing time, and while a majority has a backlog. With `f + 1` signatures on its own join, a device knows that a whole grace follows its cast.
+It then stays until the cast is two thirds of the grace old. The proof reuses the collection of the reserve's. It counts only for a join that the running cast has made, since a gateway could replay an older one.
+
+`benchmarks/virtual_overload.py --servers 5 --slowdown 15`, with 66 arrivals a second for 300 s, of which 30% leave. The capacity is 33. Both rows have every other change of this release, and one seed, stopped before its count.
+
+| | Counted a second, in windows of 30 s | Resets a second at the end |
+| --- | --- | --- |
+| Without the proof | 13, 20, 16, 25, 18, 11, 9, 2, 2, 0 | 498 |
+| With it | 13, 20, 18, 14, 16, 19, 20, 20, 18, 14 | 2 |
 
 | Option | Why not |
 | --- | --- |
-| No timeout, or a longer one | It loses members behind one malicious gateway. |
-| Ask a second server, and stay if it is busy too | It still costs the handshake, and in any overload a malicious gateway keeps the device. Not built. |
-| A fresh statement of the time by `f + 1` servers, for a batch of queued joins | It would be safe. It changes the protocol, and was not built. |
+| No timeout, or two thirds without a proof | One malicious gateway could then lose more members with a slow clock. |
+| Ask a second server, and stay if it is busy too | It still costs the handshake, and proves nothing about the time. Not built. |
 
-The expected failure for a short grace therefore stays. The row without the timeout above had waits of under 100 s, so it does not show this cost.
+A move obeys the budget, and the device keeps its queue until another gateway accepts it. A device that waits for a set follows the queue's timeouts, which makes one move instead of six.
+
+**What remains.** A cast that begins after the closing time, or is resumed, gets no longer wait. A wait of over two thirds of the grace still causes a move, which with a grace of 30 s is after 20 s.
+The expected failure for a short grace therefore stays. In a real overload, a malicious gateway can now stall a cast for two thirds of the grace instead of one.
 
 ## Costs
 
