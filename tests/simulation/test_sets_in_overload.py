@@ -1,16 +1,12 @@
-"""K880: the root lobby asks only new casts for the exclusive deposits that a set needs."""
+"""K880: a set gets its exclusive deposits even if the root lobby sees no new cast."""
 
 import pytest
 
-from ruvera.election.limits import RESERVE_SIZE
+from ruvera.election.limits import MIN_SET_SIZE, RESERVE_SIZE
 from tests.simulation.harness.gateways import limit_capacity
 
-NO_NEW_CAST = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="K880: a queue leaves the lobby no new cast"
-)
 
-
-@pytest.mark.parametrize("queued_count", [0, pytest.param(100, marks=NO_NEW_CAST)])
+@pytest.mark.parametrize("queued_count", [0, 100])
 def test_old_deposits_get_a_set_while_members_vote(standing_election, monkeypatch, queued_count):
     election = standing_election
     election.schedule_close(600)
@@ -21,5 +17,22 @@ def test_old_deposits_get_a_set_while_members_vote(standing_election, monkeypatc
     election.add_devices(540, spread_s=180, rtt_ms=70.0)
     election.world.run_for(180)
     assert election.get_state().ballot_count >= 100
-    if not election.list_set_voters():
-        pytest.fail("no set has opened within 180 s")
+    assert len(election.list_set_voters()) >= MIN_SET_SIZE
+    assert election.get_state().deposits.pending.exclusive_count < RESERVE_SIZE + MIN_SET_SIZE
+
+
+def test_queued_casts_fill_a_set_when_no_further_member_casts(standing_election, monkeypatch):
+    """In the grace, the queues are the only source."""
+    election = standing_election
+    election.schedule_close(600)
+    election.wait_for_devices(election.add_leaving_devices(RESERVE_SIZE, rtt_ms=70.0))
+    election.world.run_for(135)
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    election.add_devices(60, spread_s=1, rtt_ms=70.0)
+    election.world.run_for(10)
+    assert election.get_state().deposits.recorded_count == RESERVE_SIZE
+    election.wait_until(election.list_set_voters, 20, "a set")
+    election.world.run_for(30)
+    # Two sets replace the reserve, and each gateway may request one deposit too many for each.
+    max_count = RESERVE_SIZE + 2 * (MIN_SET_SIZE + len(election.world.hosts))
+    assert election.get_state().deposits.recorded_count <= max_count

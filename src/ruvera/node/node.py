@@ -84,7 +84,13 @@ class TallyNode:
         self.mirror_service = MirrorService(context, self.evidence_repair)
         rosters = RosterCache(context)
         self.gateway = Gateway(
-            context, placement, self.evidence, rosters, self.clock, self.deposits.recorder
+            context,
+            placement,
+            self.evidence,
+            rosters,
+            self.clock,
+            self.deposits.recorder,
+            self.deposits.reserve_history,
         )
         self.lobby = Lobby(context, placement, self.clock, self.deposits.reserve_history)
         self.coordinator = Coordinator(

@@ -179,6 +179,11 @@ class Cast(Arrival):
         self.deposit.handle_lobby_request()
         return self.advance()
 
+    def request_exclusive_deposit(self) -> list[Action]:
+        """Request one for a set, if `deposit.may_become_exclusive`."""
+        self.deposit.request_exclusive()
+        return self.advance()
+
     def handle_reply(self, reply: frames.ClusterReply, data: bytes) -> list[Action]:
         """Pass `data`, which encodes `reply`, to the coordinator of the cluster that it names."""
         if isinstance(reply, frames.Deal):

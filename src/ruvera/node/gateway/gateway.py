@@ -7,6 +7,7 @@ from math import inf
 from ruvera.node.context import NodeContext
 from ruvera.node.coordinator.roster_cache import RosterCache
 from ruvera.node.deposits.recorder import DepositRecorder
+from ruvera.node.deposits.reserve_history import ReserveHistory
 from ruvera.node.evidence.fetcher import EvidenceFetcher
 from ruvera.node.gateway import admission, heartbeats
 from ruvera.node.gateway.availability import Availability
@@ -28,6 +29,7 @@ from ruvera.node.gateway.reserve_certifier import ReserveCertifier
 from ruvera.node.gateway.session import Connection, Session
 from ruvera.node.gateway.session_state import State
 from ruvera.node.gateway.session_table import SessionTable
+from ruvera.node.gateway.set_filler import SetFiller
 from ruvera.node.lifecycle.clock import ElectionClock
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.placement import Placement
@@ -53,6 +55,7 @@ class Gateway:
         rosters: RosterCache,
         clock: ElectionClock,
         recorder: DepositRecorder,
+        reserve_history: ReserveHistory,
     ) -> None:
         self.deadlines = Deadlines(context.runtime, self._handle_deadline)
         self.max_frame_bytes = compute_max_device_frame_bytes(context.manifest)
@@ -77,6 +80,7 @@ class Gateway:
         self._driver = driver = CastDriver(
             environment, casts, evidence, self._is_congested, self._schedule_admissions
         )
+        self._set_filler = SetFiller(context, reserve_history, casts.queue, driver)
         self._peer_events = PeerEvents(context, rosters, availability, casts, driver)
         self.load = LoadControl(context, placement, clock, availability, casts.admitted)
         self._scheduler = CastScheduler(
@@ -151,6 +155,7 @@ class Gateway:
         """Start the timers."""
         self._outbox.start()
         self._certifier.start()
+        self._set_filler.start()
         call_periodically(self._runtime, PEER_TIMEOUT_S, self._record_ledger_state)
 
     def open_session(self, connection: Connection) -> Session:
