@@ -23,6 +23,7 @@ from ruvera.election.entries import (
 )
 from ruvera.election.files import encode_json_document
 from ruvera.election.receipt import RECEIPT_VERSION, Receipt, encode_receipt
+from ruvera.ledger.rollbacks import find_closed_root
 from ruvera.protocol.evidence import decode_evidence
 from ruvera.protocol.evidence_table import build_evidence_writes
 from ruvera.protocol.fragment_table import build_fragment_write
@@ -271,3 +272,18 @@ def test_entries_after_the_result_are_no_sign_of_a_rollback(
     outdated_mirror.write_text(json.dumps(document))
     for command in (f"{EXPORT} mirror", "verify exported"):
         run_command(command, 0 if has_same_close else 3)
+
+
+def test_record_that_lacks_a_later_rollback_report_exits_with_3(ledger, write_directory):
+    """K923. The mirror has the same close, but stopped before the report."""
+    write_directory("mirror", ledger.log, len(ledger.log))
+    lost_checkpoint = sign_checkpoint(ledger.election, 1, 17, bytes(32))
+    ledger.append_entry(RollbackReported(*astuple(lost_checkpoint)))
+    assert ledger.state.rollbacks
+    size, get_root = ledger.tree.size, ledger.tree.get_root
+    checkpoint = sign_checkpoint(ledger.election, 7, size, get_root(size))
+    closed_root = b64encode(find_closed_root(ledger.state, size, get_root)).decode()
+    document = json.loads(encode_json_document(checkpoint)) | {"closed_root": closed_root}
+    Path(f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json").write_text(json.dumps(document))
+    for command in (f"{EXPORT} mirror", "verify exported"):
+        run_command(command, 3)

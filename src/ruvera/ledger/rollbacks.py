@@ -15,12 +15,16 @@ RootSource = Callable[[int], bytes]
 
 
 def find_closed_root(state: ElectionState, size: int, get_root: RootSource) -> bytes:
-    """Return the root up to the close or the cancellation, if the first `size` entries have one.
+    """Return no bytes unless the first `size` entries have the close or the cancellation.
 
-    No later entry holds a ballot, so two ledgers with this root have the same receipts.
+    Otherwise return the root up to it, or up to their last recovery or rollback report if that is
+    later. So two ledgers with this root have the same receipts, and show the same losses.
     """
-    index = state.closed_index
-    return get_root(index + 1) if index is not None and index < size else b""
+    if state.closed_index is None or state.closed_index >= size:
+        return b""
+    indexes = [item.ledger_index for item in state.rollbacks]
+    indexes += [item.ledger_index for item in state.recoveries]
+    return get_root(max([state.closed_index, *(index for index in indexes if index < size)]) + 1)
 
 
 def classify_checkpoint(
