@@ -1,6 +1,7 @@
 # K620: late deposit requests at the start of an overload
 
-**Open.** A model tester found it with honest servers, after the code of 0.6.0 was frozen.
+**Fixed:** [the device deposits by its own timer](../decisions/device-timer.md), which has the figures and costs. A model tester found it with honest servers, after the code of 0.6.0 was frozen.
+The sections up to the options describe 0.6.0.
 
 ## Symptom
 
@@ -46,7 +47,7 @@ In the first row, every loss over 200 is a run whose reserve took over 8 s. In t
 
 ## Options
 
-None was built, beyond the patches above.
+The last two were built.
 
 | Option | Assessment |
 | --- | --- |
@@ -57,6 +58,5 @@ None was built, beyond the patches above.
 
 ## Test
 
-`tests/simulation/test_overload_onset.py` delays every callback of one gateway by 0.55 s, and queues 20 casts there. With a reserve and prompt signers, all have a request within 3 s.
-Without the reserve, or without the signers' statements, none has. These are the two strict expected failures. An early request without a reserve passes only the first, and a proof timeout that is 1 s shorter only the second.
-The test also asserts that the gateway sees a live ledger, which excludes that third cause. One of 18 values of `SCENARIO_SEED`, 3, fails that precondition.
+`tests/simulation/test_overload_onset.py` delays every callback of one gateway by 0.55 s, and queues 20 members there who leave after 3 s. All must be counted, with or without a reserve, and without the signers' statements.
+`test_deposit_timer.py` in `tests/protocol` and `tests/simulation` has each rule.

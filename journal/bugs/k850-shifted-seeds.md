@@ -26,8 +26,9 @@ Gateways postpone that recording while a majority reports a backlog, as real ser
 
 Test: `test_gateway_scenarios.py::test_five_times_capacity_in_uneven_regions_is_served_in_order_at_full_rate[260-40-False]`.
 
-A second regression has the same id. In `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal`, one cluster counts all 20 members after the resumption, but four also make a fallback deposit.
-That happens in four of five seeds, against one of five at 0f64f395, probably because held casts now get their request (K760).
+A second regression had the same id, and is fixed. In `test_recovery_scenarios.py::test_voters_wait_for_the_officer_and_then_get_receipts_from_one_deal`, one cluster counts all 20 members after the resumption, but four also made a fallback deposit.
+That happened in four of five seeds, against one of five at 0f64f395, probably because held casts got their request after their deal (K760).
+A device now makes its fallback during the pause, from its first join, and gateways record none for 2 s after the resumption. In five seeds, none is recorded.
 
 ## Two other changes
 

@@ -1,21 +1,25 @@
-# K880: no set opens while every cast comes from a queue
+# K880: no set opened while every cast came from a queue
 
-**Open.** A model tester found it with `benchmarks.overload`. At three times the capacity, 2,600 deposits were pending while sets had counted ten.
+**Fixed before any release.** A model tester found it with `benchmarks.overload`. At twice the capacity for five minutes, 12,507 deposits were pending while sets had counted 33. No ballot was lost, but members with a proof timed out without a receipt.
 
 ## Cause
 
 A set during voting needs ten exclusive deposits beyond the reserve. The root lobby requests them only from casts under 1.5 s old, since an older one has made its fallback. A queue leaves it no such cast.
+Earlier, draws and late reserve proofs had supplied them by accident.
 
-The same holds after a rush that no traffic follows. 0.6.0 hid that case on an empty reserve, where the whole rush was exclusive.
+## Fix
 
-## Effect
+While a set is due, each gateway with a queue asks its last queued cast for an exclusive deposit, one at a time (`set_filler.py`). It asks only a cast whose fallback no other gateway can have, and that it still holds.
 
-No ballot is lost. A member whom no cluster can count has the deposit's proof, and gets the receipt only after the overload, or after the grace. The cast may end with `deposited` before that.
+| Option | Assessment |
+| --- | --- |
+| The lobby asks old tickets too | It cannot tell whether the device can upgrade, and a request withholds the ticket. |
+| Only casts that have not deposited yet | There are none in the grace. |
 
-## Option
+**Cost.** Each gateway may request one deposit more than a set needs. Sets now take CPU time during an overload.
 
-A ticket could state that its cast's fallback is still held and can be upgraded, and the lobby could ask for that. It was not built. The fallback may also be on an earlier gateway, and its member would then read that an earlier ballot may count.
+**What stays.** Without a queue and without new casts, pending fallbacks wait for the end of the grace.
 
 ## Test
 
-`tests/simulation/test_sets_in_overload.py` has a strict expected failure, and a control without the queue.
+`tests/simulation/test_sets_in_overload.py`.

@@ -22,7 +22,7 @@ The first twelve need no draw. A device makes no fallback without a reserve proo
 
 A model's review of the design proposed two more rules. Neither was built; both assessments are by argument.
 
-- **Holders refuse a fallback below twelve.** Its device had a fresh proof, or has dealt. Ten or eleven deposits still count it, and a refusal would lose it. The rule is needed only once a proof can be replayed.
+- **Holders refuse a fallback below twelve.** Its device had a fresh proof, or has dealt. Ten or eleven deposits still count it, and a refusal would lose it. The rule is needed only once a proof can be replayed, and came with [the certificate](device-timer.md).
 - **Gateways request up to 50 exclusive deposits until `t` trustees have checked twelve.** Any trustee can void a deposit that `t` others have checked. So three members who give one late trustee invalid shares
   still end the reserve (L25). And while the trustees are offline, 38 more members would wait for them.
 

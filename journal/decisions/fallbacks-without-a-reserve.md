@@ -1,5 +1,7 @@
 # A device upgrades a fallback that the ledger lacks
 
+[The device's timer](device-timer.md) has since replaced the proof for a fallback by a certificate and a rule of the holders. Deals keep theirs.
+
 **Problem.** A fallback is counted only in a set with ten exclusive deposits. Two expected failures showed fallbacks that waited for those forever.
 
 | Case | Result | Status |

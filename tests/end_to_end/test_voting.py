@@ -1,5 +1,6 @@
 """Elections without server faults, on real processes."""
 
+import json
 import time
 
 import pytest
@@ -39,7 +40,12 @@ def test_dropout_at_any_frame_costs_clustermates_no_second_attempt(tmp_path):
     result = run_scenario(Scenario(rows=rows, server_count=3, cluster_class=PeerCluster), tmp_path)
     assert result.list_failures() == []
     assert [item.outcome for item in result.histories] == ["vanished"] * 7 + ["receipt"] * 45
-    assert {len(history.commitments) for history in result.histories} == {1}
+    # A seated device's timer may seal one further ballot, for its fallback.
+    assert all(len(history.commitments) <= 2 for history in result.histories)
+    subtotals = map(json.loads, (tmp_path / "subtotals.jsonl").read_text().splitlines())
+    counted = {digest for subtotal in subtotals for digest in subtotal["commitments"]}
+    assert all(history.commitments[0] in counted for history in result.histories[7:])
+    assert counted <= {history.commitments[0] for history in result.histories}
 
 
 def test_double_invalid_and_late_votes_get_their_own_outcomes(tmp_path):
