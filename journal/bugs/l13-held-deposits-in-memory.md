@@ -11,4 +11,4 @@ It was a documented limit of release 0.6.0. A model's script showed it on real p
 
 **Cost.** Up to ten more transactions a second on a gateway that receives deposits.
 
-**What remains.** A member who leaves without a proof is still lost if the gateway fails within a tick and an fsync of the deposit's arrival, loses its disk, or stays down until the grace ends.
+**What remains.** A member who leaves without a proof is still lost if the gateway fails within a tick and an fsync of the deposit's arrival, loses its disk, or stays down until the grace ends. The last has a strict expected failure.

@@ -1,5 +1,7 @@
 # Deposits under overload
 
+[held-deposits.md](held-deposits.md) has since replaced the rate, and the storage in memory.
+
 **Problem.** 28 servers and their devices on 4 saturated cores, at 6,000 casts a minute, gave 18 receipts in the first 50 s. Once casts took 2 s,
 each one deposited, and the deposits kept the servers slow. In another run on saturated cores, 31 of 832 members who stayed 3 s were not counted.
 

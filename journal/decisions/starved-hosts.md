@@ -40,6 +40,8 @@ The connected devices without a receipt fell from 294 to 12, which the late driv
 
 ### Options for K573
 
+The later fix is in [held-deposits.md](held-deposits.md#the-budget).
+
 | Option | Result |
 | --- | --- |
 | Above a load of 0.4, record fallbacks for 5% of the traffic (`2dbcc466`) | Reverted. The rush of `standing_targets` counted 1,880 of 1,885 on three busy cores, against all without it: the five deposits were in the memory of the killed region, as in [K520](deposit-feedback.md#one-rate-for-all-traffic). Contended runs had medians of 8.4, 14.0 and 9.9 s against 7.5, 11.6 and 10.8. |

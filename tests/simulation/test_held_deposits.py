@@ -240,3 +240,16 @@ def test_backlog_is_withdrawn_if_its_server_becomes_idle_just_after_its_end(elec
     record_samples(0.5, BACKLOG_MEMORY_S + TICK_INTERVAL_S)
     record_samples(0.0, 2)
     assert not any(loads.has_backlog for loads in all_loads)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="L13: only one disk has a held deposit"
+)
+def test_held_deposits_outlast_a_gateway_that_stays_down(election, monkeypatch):
+    gateway = select_gateway(election)
+    devices = hold_deposits(election, monkeypatch, 5, [gateway])
+    election.crash_server(gateway)
+    election.schedule_close(1)
+    election.wait_until(lambda: election.get_state().counts, 700, "result")
+    if (lost_count := RESERVE_SIZE + len(devices) - election.get_state().ballot_count) > 0:
+        pytest.fail(f"{lost_count} members are uncounted")
