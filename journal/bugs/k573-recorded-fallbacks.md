@@ -10,4 +10,4 @@ A model found it in a collapsed run of 200 processes, and a model tester's scrip
 
 **Cost.** When many casts stall on loaded servers, their proofs come later. In one of two rushes on three cores, 4 of 1,835 members were lost with a region that never returned.
 
-**What remains.** That setup still does not return to its earlier median within 30 s: it had 5.5 to 13.9 s, against 4.0 and 9.5 s before and 0.9 s without any recording. No test in virtual time shows that.
+**What remains.** At 25 casts a second, that setup still does not return to its earlier median within 30 s: it had 5.5 to 13.9 s, against 4.0 and 9.5 s before and 0.9 s without any recording. No test in virtual time shows that.

@@ -37,12 +37,14 @@ A copy on a second server was not built. It alone would survive a gateway that s
 | Before: 35 a second, and all of departed or slow devices | 11.4; 19.2 | 4.0; 9.5 | 40%; 47% |
 | The same with the store, without the exception for slow devices | 14.8 | 14.1 | 54% |
 | From a load of 40%, a tenth of the seated casts, and all of departed devices | 15.1 | 16.6 | 20% |
-| That tenth for departed devices too, with a burst of at least four | 10.4; 6.8; 9.6; 16.4 | 4.0; 0.9; 0.9; 9.0 | 10 to 13% |
+| That tenth for departed devices too, with a burst of at least four | 10.4; 6.8; 9.6; 16.4; 14.3; 8.9 | 4.0; 0.9; 0.9; 9.0; 8.6; 0.9 | 7 to 13% |
 | With a burst of at least one | 10.4; 7.8; 10.1; 6.5 | 0.9; 0.8; 0.9; 2.0 | 5 to 10% |
 | **Only from a load of 60% or a lag of 15 ms** | 19.3; 11.3; 12.1 | 13.9; 7.3; 5.5 | 10 to 30% |
 | None at all | 4.5; 3.6 | 0.9; 0.8 | 0% |
 
-Later runs include other changes, the device's timer among them: the fifth row after its first run, the sixth, and the second run of the last.
+Later runs include other changes, the device's timer among them: the last two of the fourth row, the fifth row after its first run, the sixth, and the second run of the last.
+
+At 20 casts a second, the last window had 3.1 and 0.9 s with the chosen rule, and 1.1 s before. At the tester's 30 a second, which exceeded these cores' capacity, the median was 51 s with the fifth row, and 107 s before.
 
 - We guessed that the rate was the cause. The exception for departed devices mattered as much, since a device that changes its gateway looks departed.
 - The share is of seated casts, which a meter already counts, and not of completed ones. It thus grows when clusters fail.
@@ -55,6 +57,8 @@ Later runs include other changes, the device's timer among them: the fifth row a
 | The budget from a load of 40% | 1,833 of 1,841 | Over 1% left without a proof. |
 | **From 60% or 15 ms** | 1,841 of 1,841; 1,831 of 1,835 | Over 1% left without a proof. |
 
+Without faults, 1,400 and 5,000 casts a minute on those cores counted everyone, with a `stay_p99_s` of 2.3 and 4.4. The latter was 2.0 before, and the cause was not separated from the other changes.
+
 **The chosen rule is a compromise, and misses both targets on contended cores.** Its two thresholds were fitted to these runs. We chose it over the fifth row since it loses fewer members.
 
 ## The grace
@@ -63,7 +67,7 @@ Recording a fallback costs about three times as much as serving its queued cast.
 
 | From the closing time, a congested gateway records | Stored a second in the next two 30 s | Queue empty at | Counted of 6,650 |
 | --- | --- | --- | --- |
-| Everything | 5 to 15, in another model's runs | Not run here | |
+| Everything | 5 to 15, in the CPU model | Not run here | |
 | The departed members' fallbacks. The others wait until the last 20 s. | 28; 26 | 230 s | 6,649 |
 | Nothing for half of the grace, and then as above | 53; 55 | About 140 s | 6,650 |
 
