@@ -7,6 +7,7 @@ from ruvera.protocol import frames
 from ruvera.protocol.depositor import SMALL_ROLL_SIZE
 from ruvera.serialization import encode
 from tests.support.clusters import (
+    LocalVoter,
     ScriptedCluster,
     create_certificate,
     create_open_ledger,
@@ -126,6 +127,19 @@ def test_refusal_suspends_the_timer_until_a_gateway_accepts_the_cast(voter):
     deliver_frame(device, frames.Refused(frames.RefusalReason.NOT_OPEN))
     send_hello(device)
     assert device.get_deposit_delay_s() is None
+    deliver_frame(device, HEARTBEAT)
+    assert device.get_deposit_delay_s() == 2
+
+
+def test_cast_before_the_opening_deposits_only_once_a_gateway_accepts_it(ledger):
+    """K881: it deposited in an outage, and then accepted no `not_open`."""
+    voter = LocalVoter(ledger, 0)
+    voter.wall_time_s -= 30
+    device = voter.load_device()
+    device.cast(0)
+    send_hello(device)
+    for frame in replace(HEARTBEAT, reason=frames.WaitReason.OUTAGE), frames.RetryAfter(5000):
+        assert not deliver_frame(device, frame).frames and device.get_deposit_delay_s() is None
     deliver_frame(device, HEARTBEAT)
     assert device.get_deposit_delay_s() == 2
 

@@ -11,6 +11,7 @@ from tests.simulation.harness.election import SimulatedElection, step_wall_clock
 from tests.simulation.harness.gateways import RawDevice
 from tests.simulation.harness.observers import list_entries, record_messages
 from tests.simulation.harness.scenarios import add_voters
+from tests.support.deposit_ballots import create_test_deposit
 
 
 def set_clocks_before_opening(election):
@@ -30,6 +31,20 @@ def test_hello_that_claims_a_seat_is_refused(election):
     device = RawDevice(election, 1, hello)
     election.world.run_for(5)
     assert device.received == [frames.Refused(frames.RefusalReason.NOT_OPEN)]
+
+
+@pytest.mark.parametrize("is_held", [False, True])
+def test_gateway_keeps_no_deposit_for_the_opening(election, monkeypatch, is_held):
+    """K881: an unavailable gateway kept it, and recorded it at the opening."""
+    deposit = create_test_deposit(election.configuration, election.fetch_election_key(), 0)
+    set_clocks_before_opening(election)
+    gateway = election.world.hosts[1].program.gateway
+    monkeypatch.setattr(gateway._availability, "is_available", lambda: False)
+    monkeypatch.setattr(gateway._availability, "should_hold_arrival", lambda _: is_held)
+    device = RawDevice(election, 1, election.create_hello(0))
+    assert device.is_redirected != is_held
+    device.send_frame(deposit)
+    assert device.is_redirected and not gateway._driver.backlog._is_connected
 
 
 @pytest.mark.parametrize("time", ["early", "timely", "late"])

@@ -129,9 +129,9 @@ class Depositor:
         is_small_roll = self._manifest.roll_size <= SMALL_ROLL_SIZE
         return is_undecided and not is_small_roll and not self._has_certificate
 
-    def start_cast(self) -> None:
-        """Forget what gateways have said during an earlier cast."""
-        self.proof, self._is_cast_first, self._is_refused = None, False, False
+    def start_cast(self, has_voting_opened: bool) -> None:
+        """Forget what gateways have said during an earlier cast. An early one counts as refused."""
+        self.proof, self._is_cast_first, self._is_refused = None, False, not has_voting_opened
         self.stop_timer()
 
     def accept_certificate(self, certificate: bytes) -> None:
@@ -268,7 +268,8 @@ class Depositor:
 
         A refusal also suspends the timer, until a gateway accepts the cast.
         """
-        if isinstance(frame, frames.Refused | frames.Waiting | frames.Roster):
+        is_accepted = isinstance(frame, frames.Waiting) and frame.reason is not WaitReason.OUTAGE
+        if is_accepted or isinstance(frame, frames.Refused | frames.Roster):
             self._is_refused = isinstance(frame, frames.Refused)
         if isinstance(frame, frames.DepositRequest):
             self._is_cast_first |= frame.listed_deposit is None

@@ -225,7 +225,7 @@ class Device:
         state = self._state
         slots = None if choice is None else bytes(self._manifest.layout.encode_answers(choice))
         self._claims.clear()  # An earlier refusal may no longer hold.
-        self._depositor.start_cast()
+        self._depositor.start_cast(self._tracker.has_voting_opened())
         if state.receipt is not None and self._clock.is_recent(self._tracker.receipt_at_s):
             if choice is not None:
                 state.erase_cast()

@@ -70,6 +70,12 @@ class StatusTracker:
             return None
         return self._state.receipt or self._state.earlier_receipt
 
+    def has_voting_opened(self) -> bool:
+        """Return whether voting has opened, by a Welcome or else by this device's clock."""
+        if self.status is not None and self.status.refusal is RefusalReason.NOT_OPEN:
+            return False
+        return self._state.began_in_time or self._clock.wall_clock() >= self._manifest.opens_at_s
+
     def is_opening_overdue(self) -> bool:
         """Return whether the gateway may be withholding the Welcome that opens the ballot."""
         is_refused = self.status is not None and self.status.refusal is RefusalReason.NOT_OPEN

@@ -106,10 +106,11 @@ export class Depositor {
     private readonly claims: ServerClaims,
   ) {}
 
-  /** Forgets what gateways have said during an earlier cast. */
-  startCast(): void {
+  /** Forgets what gateways have said during an earlier cast. An early one counts as refused. */
+  startCast(hasVotingOpened: boolean): void {
     this.proof = null;
-    this.#isCastFirst = this.#isRefused = false;
+    this.#isCastFirst = false;
+    this.#isRefused = !hasVotingOpened;
     this.stopTimer();
   }
 
@@ -254,7 +255,8 @@ export class Depositor {
   withdrawDeniedProof(state: DeviceState, frame: ServerFrame): void {
     const { tag } = frame;
     const isDenial = isDepositDenial(state, frame, this.isProofDue);
-    if (["refused", "waiting", "roster"].includes(tag)) this.#isRefused = tag === "refused";
+    const isAccepted = tag === "roster" || (tag === "waiting" && frame.reason !== "outage");
+    if (isAccepted || tag === "refused") this.#isRefused = tag === "refused";
     if (tag === "deposit_request") this.#isCastFirst ||= !frame.listedDeposit;
     if (tag === "waiting") this.#isCastFirst ||= isDenial;
     if (!this.proof || !isDenial) return;

@@ -273,7 +273,7 @@ export class Device {
     const slotValues = encodeAnswers(this.manifest.questions, answers);
     const state = this.#state;
     eraseCast(state);
-    this.#depositor.startCast();
+    this.#depositor.startCast(this.#tracker.hasVotingOpened());
     this.#isOverloadProven = false;
     state.cast_id = confirmation?.castId ?? null;
     state.cast_digests = [];

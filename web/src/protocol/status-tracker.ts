@@ -62,6 +62,12 @@ export class StatusTracker {
     this.closesAtS = manifest.closesAtS;
   }
 
+  /** Returns whether voting has opened, by a Welcome or else by this device's clock. */
+  hasVotingOpened(): boolean {
+    if (this.status?.refusal === "not_open") return false;
+    return this.state.began_in_time || Date.now() >= 1000 * this.manifest.opensAtS;
+  }
+
   /** Returns whether the gateway may be withholding the Welcome that opens the ballot. */
   isOpeningOverdue(): boolean {
     const isRefused = this.status?.refusal === "not_open";

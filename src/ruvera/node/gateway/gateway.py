@@ -192,9 +192,9 @@ class Gateway:
                 self._driver.perform_actions(cast, cast.handle_reply(frame, data))
 
     def handle_late_deposit(self, deposit: frames.Deposit) -> None:
-        """Hold an authentic `deposit`, unless it would unseat a connected cast of its voter."""
+        """Hold an authentic `deposit`, unless it is early or would unseat a cast of its voter."""
         voter_index = deposit.public.join.header.voter_index
-        if voter_index in self._casts.by_voter:
+        if voter_index in self._casts.by_voter or self._clock.get_time_until_opening_s() > 0:
             return
         if admission.is_authentic_deposit(self._context, deposit):
             self._driver.backlog.add_late_deposit(voter_index, deposit)
