@@ -30,7 +30,7 @@ from ruvera.protocol.fragment_table import build_fragment_write
 from ruvera.protocol.fragments import ErasureCode
 from ruvera.server.storage import BlockingStorage
 from tests.compatibility.fixtures import read_json_lines, run_command
-from tests.support.branch_choice import parse_branches
+from tests.support.branch_choice import expect_needed_root, parse_branches
 from tests.support.ledgers import sign_checkpoint
 
 EXPORT = "export --election election --output exported --data"
@@ -158,16 +158,22 @@ def write_recovered_directory(ledger, write_directory, reported_size=None):
     write_directory("recovered", log, len(log), term=7)
 
 
+@pytest.mark.parametrize(
+    "reported_size", [19, pytest.param(None, marks=expect_needed_root(AssertionError))]
+)
 @pytest.mark.parametrize("dropped_term", [1, 7, 9])
 def test_recovery_supersedes_a_longer_commit_whose_entries_are_kept(
-    ledger, write_directory, dropped_term
+    ledger, write_directory, dropped_term, reported_size
 ):
     """K721."""
     write_directory("dropped", ledger.log[:19], 19, term=dropped_term)
-    write_recovered_directory(ledger, write_directory, reported_size=19)
+    write_recovered_directory(ledger, write_directory, reported_size)
     run_command(f"{EXPORT} dropped recovered --without-result")
     entry_types = list_indexes(".", field="type")[15:]
-    assert entry_types == ["rollback_reported", "term_started", "recovered"]
+    assert entry_types == ["rollback_reported"] * bool(reported_size) + [
+        "term_started",
+        "recovered",
+    ]
     assert list_indexes("unconfirmed/1") == [15, 16, 17, 18]
 
 
@@ -272,6 +278,12 @@ def test_entries_after_the_result_are_no_sign_of_a_rollback(
     outdated_mirror.write_text(json.dumps(document))
     for command in (f"{EXPORT} mirror", "verify exported"):
         run_command(command, 0 if has_same_close else 3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K812: 0.6.0 saved no closed_root")
+@pytest.mark.usefixtures("outdated_mirror")
+def test_entries_after_the_result_are_no_sign_of_a_rollback_in_an_earlier_file():
+    run_command(f"{EXPORT} mirror")
 
 
 def test_record_that_lacks_a_later_rollback_report_exits_with_3(ledger, write_directory):

@@ -42,7 +42,7 @@ from tests.consensus.support.lost_disks import (
 )
 from tests.consensus.support.messages import request_vote
 from tests.consensus.support.recoveries import drop_commit, list_recoveries
-from tests.support.branch_choice import CHOICE_PREFIX
+from tests.support.branch_choice import CHOICE_PREFIX, NAMES_ROOT
 from tests.support.malicious_replica import sign_statement
 from tests.support.replicas import start_cluster
 
@@ -276,8 +276,11 @@ def recover_from_backups(has_later_terms):
     return cluster
 
 
+@pytest.mark.parametrize("names_root", NAMES_ROOT)
 @pytest.mark.parametrize("has_later_terms", [False, True])
-def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(has_later_terms):
+def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(
+    has_later_terms, names_root
+):
     cluster, attacker = recover_from_backups(has_later_terms), LOST[-1]
     size, survivors = len(cluster.committed), list(range(attacker))
     cluster.crash_servers(survivors)
@@ -300,14 +303,15 @@ def test_second_recovery_does_not_resume_the_branch_that_the_first_dropped(has_l
 
     cluster.recover_servers(survivors[1:])
     repeat_offer()
-    # The first recovery never saw that branch, so it may have begun later (K810).
-    cluster.world.run_for(MAX_TRANSFER_DELAY_S)
-    kept_root = cluster.get_replica(HOLDER).checkpoint.root
-    for index in survivors:
-        assert cluster.get_replica(index).checkpoint.root == kept_root
-        assert cluster.get_replica(index).describe_blocker().startswith(CHOICE_PREFIX)
-    cluster.recover_servers(survivors, kept_root=kept_root)
-    repeat_offer()
+    if names_root:
+        # The first recovery never saw that branch, so it may have begun later (K810).
+        cluster.world.run_for(MAX_TRANSFER_DELAY_S)
+        kept_root = cluster.get_replica(HOLDER).checkpoint.root
+        for index in survivors:
+            assert cluster.get_replica(index).checkpoint.root == kept_root
+            assert cluster.get_replica(index).describe_blocker().startswith(CHOICE_PREFIX)
+        cluster.recover_servers(survivors, kept_root=kept_root)
+        repeat_offer()
     cluster.crash_servers([attacker])
     cluster.wait_until_converged(timeout_s=MAX_TRANSFER_DELAY_S)
     assert list_recoveries(cluster)[-1][0] == size + 1

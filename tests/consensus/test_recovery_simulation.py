@@ -9,13 +9,14 @@ import sys
 
 import pytest
 
+from ruvera.consensus.branches import prove_commit
 from ruvera.consensus.errors import ForkError
 from ruvera.consensus.messages import ProvedCommit
 from ruvera.consensus.startup.branch_choice import BranchChoice
 from tests.consensus.support.backups import Backup
 from tests.consensus.support.faults import use_small_limits
 from tests.consensus.support.settling import SERVER_COUNTS, commit_and_settle
-from tests.support.branch_choice import parse_branches
+from tests.support.branch_choice import expect_needed_root, parse_branches
 from tests.support.replicas import start_cluster
 
 CONSENT_INTERVAL_S = 90
@@ -131,6 +132,22 @@ def run_simulation(seed):
 @pytest.mark.parametrize("seed", range(16))
 def test_commits_of_one_running_server_survive_any_loss_of_other_disks(seed):
     run_simulation(seed)
+
+
+@expect_needed_root()
+def test_operators_need_name_no_root_against_a_branch_that_a_recovery_dropped(monkeypatch):
+    list_branches = list_other_branches
+
+    def list_undropped_branches(cluster, holder):
+        def get_history(server):
+            return prove_commit(cluster.get_context(server).log, server).history
+
+        servers = list_branches(cluster, holder)
+        return [server for server in servers if not get_history(server) < get_history(holder)]
+
+    monkeypatch.setitem(globals(), "list_other_branches", list_undropped_branches)
+    for seed in range(16):
+        run_simulation(seed)
 
 
 def test_branch_order_by_terms_alone_loses_commits(monkeypatch):

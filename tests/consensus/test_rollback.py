@@ -10,7 +10,7 @@ from ruvera.errors import InputError
 from tests.consensus.support.backups import Backup
 from tests.consensus.support.lost_disks import STALL_TIMEOUT_S
 from tests.consensus.support.recoveries import list_recoveries
-from tests.support.branch_choice import CHOICE_PREFIX, parse_branches
+from tests.support.branch_choice import CHOICE_PREFIX, NAMES_ROOT, parse_branches
 from tests.support.replicas import ReplicaCluster, start_cluster
 
 
@@ -193,15 +193,19 @@ def keep_recovered_log(cluster):
     cluster.recover_servers(cluster.indexes, kept_root=kept_root)
 
 
+@pytest.mark.parametrize("names_root", NAMES_ROOT)
 @pytest.mark.parametrize("delay_s", [0, 4])
-def test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term(delay_s):
+def test_second_recovery_prefers_the_recovered_log_to_a_dropped_one_of_a_later_term(
+    delay_s, names_root
+):
     cluster = recover_with_reused_terms()
     for index in (1, 2, 3):
         cluster.hosts[index].wipe_disk()
     cluster.recover_servers([0, 1, 2, 3])
     cluster.world.run_for(delay_s)
     cluster.recover_servers([4])
-    keep_recovered_log(cluster)
+    if names_root:
+        keep_recovered_log(cluster)
     cluster.wait_until_converged(timeout_s=30)
     assert len(list_recoveries(cluster)) == 2
     assert [host.index for host in cluster.hosts if host.exit_errors] == [4]
@@ -232,6 +236,7 @@ def test_empty_servers_that_fetched_the_dropped_log_first_do_not_recover_with_it
     for index in cluster.indexes:
         blocker = cluster.get_replica(index).describe_blocker()
         assert blocker.startswith(CHOICE_PREFIX) == (index != 0)
+        assert index != 0 or "contradicts" not in blocker
         holders = [item.holders for item in parse_branches(blocker)]
         assert index == 0 or [f"server {cluster.manifest.servers[0].name}"] in holders
 
@@ -420,7 +425,8 @@ def test_status_asks_for_no_consent_once_a_quorum_has_given_it():
     assert all(r.describe_blocker().startswith("recovery: ") for r in cluster.list_replicas())
 
 
-def test_empty_servers_with_their_keys_wait_for_the_holder_of_the_recovered_log():
+@pytest.mark.parametrize("names_root", NAMES_ROOT)
+def test_empty_servers_with_their_keys_wait_for_the_holder_of_the_recovered_log(names_root):
     cluster = recover_with_reused_terms()
     for index in (1, 2, 3):
         cluster.hosts[index].wipe_disk()
@@ -431,5 +437,6 @@ def test_empty_servers_with_their_keys_wait_for_the_holder_of_the_recovered_log(
     assert cluster.find_leader() is None
     assert {cluster.get_replica(i).committed_size for i in range(4)} == {len(cluster.committed)}
     cluster.recover_servers([0])
-    keep_recovered_log(cluster)
+    if names_root:
+        keep_recovered_log(cluster)
     cluster.wait_until_converged(timeout_s=30)

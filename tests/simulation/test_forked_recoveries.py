@@ -496,14 +496,18 @@ def test_recovered_key_directories_retire_no_branch_that_began_later(election, k
     election.mirrors[0].wait_until_current(requires_evidence=False)
 
 
-def test_only_server_with_a_later_branch_keeps_running_until_the_choice(election):
-    """K810. Its peers prove a recovery that it lacks."""
+@pytest.mark.parametrize("servers_without_consent", [(), (3,)])
+def test_only_server_with_a_later_branch_keeps_running_until_the_choice(
+    election, servers_without_consent
+):
+    """K810, K925. Its peers prove a recovery that it lacks."""
     recovered_snapshots = start_branch_after_recovery(election)
     recovered_snapshots[3] = election.create_snapshots()[3]
     election.mirrors[0].crash()
     restore_both_directories(election, recovered_snapshots)
-    assert not election.try_recovery(DISCARD_AND_WAIVER)
-    for server in range(5):
+    assert not election.try_recovery(DISCARD_AND_WAIVER, servers_without_consent)
+    assert election.world.hosts[3].is_running
+    for server in sorted(set(range(5)).difference(servers_without_consent)):
         branches = election.list_branches(server)
         branch = find_branch(branches, BALLOT_COUNT)
         assert branch.holders == [f"server {election.manifest.servers[3].name}"]

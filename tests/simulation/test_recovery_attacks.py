@@ -210,7 +210,10 @@ def test_former_leader_cannot_resume_a_dropped_log(source):
             for host in hosts:
                 blocker = host.program.context.replica.describe_blocker()
                 assert blocker.startswith(CHOICE_PREFIX)
-                assert len(devices) in {item.ballot_count for item in parse_branches(blocker)}
+                own_holder = f"server {election.manifest.servers[host.index].name}"
+                branches = parse_branches(blocker)
+                others = [item for item in branches if own_holder not in item.holders]
+                assert [item.ballot_count for item in others] == [len(devices)]
                 host.wipe_disk()
             operators.recover_ledger()
         election.wait_until(lambda: not election.ledger.is_recovering, 60, "recovery")

@@ -24,13 +24,14 @@ def handle_proof_request(context: ReplicaContext, sender: int, request: CommitPr
 
 
 class ForkDetector:
-    """Halts only on a quorum's proofs.
+    """Halts only on the proofs of a quorum that runs a ledger.
+
+    Until then the operators may choose between the branches, and each holder must show its own.
 
     Restored key directories can reuse terms, so a dropped commit may have the later term. Neither
     the servers that still hold it nor the malicious ones may halt the recovered ledger. A server
-    that still consents is no part of that ledger, so one honest server's proof suffices for it.
-    That server must have rejoined a ledger with a further recovery. Until then the operators choose
-    between the branches, and each holder must keep running to show its own.
+    that still consents is no part of that ledger, so one honest server's proof of a further
+    recovery suffices for it.
     """
 
     def __init__(self, context: ReplicaContext) -> None:
@@ -56,7 +57,7 @@ class ForkDetector:
         other, index = message.checkpoint, message.index
         commit = ProvedCommit(sender, other, message.recoveries)
         own_commit = prove_commit(log, context.server_index)
-        if context.mode.has_recovery_consent and not message.has_rejoined:
+        if not message.has_rejoined:
             return
         if not is_superseded(own_commit, commit) or index >= log.committed_size:
             return

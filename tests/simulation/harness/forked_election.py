@@ -85,18 +85,19 @@ class ForkedElection(MaliciousElection):
             host.start()
         self._wait_until_live(120)
 
-    def try_recovery(self, consent=Consent()):  # noqa: B008
-        """Restart all servers with `consent`. Return whether they recover, and then check that."""
+    def try_recovery(self, consent=Consent(), servers_without_consent=()):  # noqa: B008
+        """Restart the servers with `consent`. Return whether they recover, and then check that."""
         self.stop_servers()
         self.ledger.start_recovery()
         for host in self.world.hosts:
-            record_recovery_consent(
-                host.disk,
-                self.manifest,
-                consent.may_discard_commits,
-                consent.are_trustees_waived,
-                consent.kept_root,
-            )
+            if host.index not in servers_without_consent:
+                record_recovery_consent(
+                    host.disk,
+                    self.manifest,
+                    consent.may_discard_commits,
+                    consent.are_trustees_waived,
+                    consent.kept_root,
+                )
             host.start()
         self.world.run_for(1)
         copies = [read_copy("server", item._context.log) for item in self.list_replicas()]
@@ -109,13 +110,6 @@ class ForkedElection(MaliciousElection):
             return False
         pairs = read_commits(replica._context.log)
         check_recovery(pairs[: list_entries(pairs, Recovered)[-1].index], copies, consent)
-        # A named root leaves such a server behind. It would exit, and ask for an empty directory.
-        for host in self.world.hosts:
-            own_pairs = read_commits(host.program.context.replica._context.log)
-            if consent.kept_root and own_pairs[: len(pairs)] != pairs[: len(own_pairs)]:
-                self.crash_server(host.index)
-                host.wipe_disk()
-                host.start()
         self._wait_until_live(60)
         return True
 
