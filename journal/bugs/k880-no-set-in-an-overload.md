@@ -1,6 +1,6 @@
 # K880: no set opened while every cast came from a queue
 
-**Fixed before any release.** A model tester found it with `benchmarks.overload`. At twice the capacity for five minutes, 12,507 deposits were pending while sets had counted 33. No ballot was lost, but members with a proof timed out without a receipt.
+**Partly fixed.** A model tester found it with `benchmarks.overload`. At twice the capacity for five minutes, 12,507 deposits were pending while sets had counted 33. No ballot was lost, but members with a proof timed out without a receipt.
 
 ## Cause
 
@@ -18,7 +18,8 @@ While a set is due, each gateway with a queue asks its last queued cast for an e
 
 **Cost.** Each gateway may request one deposit more than a set needs. Sets now take CPU time during an overload.
 
-**What stays.** Without a queue and without new casts, pending fallbacks wait for the end of the grace.
+**What stays.** A set takes only recorded fallbacks, and a congested gateway holds its own. Once its queue is empty and no member casts, they are recorded, and wait for the end of the grace.
+In one run of `benchmarks.overload threefold` with the fix, sets counted 92 while the queues lasted, instead of 10. But 1,201 deposits were recorded after that, and waited. All 4,277 members who stayed were counted.
 
 ## Test
 
