@@ -5,7 +5,7 @@ A model's review then named five feedback loops on the servers:
 
 | Loop | Now |
 | --- | --- |
-| A gateway that lags leaves the live list, and redirects every session. | A busy gateway keeps its sessions for 30 s, unless it is cut off. |
+| A gateway that lags leaves the live list, and redirects every session. | A busy gateway keeps its sessions for 120 s, unless it is cut off. The trials below used 30 s, unless they say otherwise. |
 | A connection that had waited 0.6 s was reset, so a lagging loop reset all of them. | No connection expires. Each iteration starts eight handshakes, the newest first, and skips closed connections. |
 | The accepted rate followed the goodput and the refusals, and a full gateway evicted after the handshake. | The rate is the number of free sessions, of 10,000 instead of 5,000. |
 | Readers had a quarter of that rate, down to 1.25 connections a second. | They have no rate. Browsers and other clients have a queue each, and take turns. |
@@ -50,6 +50,8 @@ With the newest first and the deposit timer, the same load gave 15, 32; 48, 40 w
 | 200 a second for 6 s, in windows of 10 s: the limit starts at 3,000; at 70 | 2, 57, 37, 47; 2, 36, 43, 43 |
 | 64 a second, and 400 sessions for each gateway: **reset while full**; evict after the handshake | 22, 21, 19, 14, 17; 20, 14, 11, 6, 1 |
 | 50 a second for 300 s, the overload of the run on 200 machines | 30, 30, 31, 33, 33, 30, then 20, 19, 16, 27 once queued devices move |
+| The same with the signed proof of the overload, which keeps them in their queues | 30, 31, 31, 27, 32, 29, 29, 26, 30, 34 |
+| 16 servers with `--slowdown 20`, at about twice their capacity for 180 s into the close; four are cut off from second 60 to 105 | 35, 39, 10, 8, 26, 33; all 17,200 counted |
 | `--slowdown 20`, 46 a second, as in the regression test: **now**; 1.5 connections for each admission | 13, 17, 17, 20; 14, 11, 8, 8, which fails it |
 | 8 servers at 67 a second; two are cut off from second 30 to 75 | 40, 21, 33, 52 |
 | The same, and a busy unavailable gateway resets new connections | 40, 20, 30, 55 |
@@ -66,21 +68,33 @@ Five servers with about a tenth of a core each, on a virtual machine whose speed
 | **The new listener and the timer** | 25, 46, 43, 49 |
 | The same, but 1.5 connections for each admission | 26, 40, 38 |
 | Open pages, a quarter leave (`benchmarks.overload twice`) | 42, 35, 33, 37; all 9,750 counted |
+| The same later, on a slower core | 15, 30, 28, 43; all 9,500 counted |
 
 ## What stands in the way
 
 - **80% at twice the capacity needs `a` of at most a sixth.** It is about a fifth in the model, and a third in a profile of those servers: TLS and the system calls take about 2 ms, the Hello 0.6, and the rest of a ballot 5.3.
-- **Queued devices change their gateway after a third of the grace,** which doubles the handshakes. At 64 a second for 300 s, with a quarter leaving:
+- **Without a proof of the overload, queued devices change their gateway after a third of the grace,** which doubles the handshakes. At 64 a second for 300 s, with a quarter leaving:
 
   | Variant | Model | Real processes, 76 a second |
   | --- | --- | --- |
   | A third | 22, 21, 22, 21, 15, 14, 13, 9, 4, 5 | 27, 30, 22, 28, 27, 22, 20, 15, 14, 16 |
   | Two thirds, which widens the limit of [K465](../bugs/k465-false-queue-and-slow-clock.md) | 22, 21, 22, 22, 28, 21, 27, 19, 20, 30 | 19, 30, 19, 25, 32, 28, 38, 35, 32, 41 |
   | Once a cast has waited 80 s, accept only at the service rate | 22, 21, 22, 21, 15, 13, 2, 1, 0, 0 | 17, 19, 19, 31, 27, 36, 31, 46, 43 |
+  | **Two thirds only with [that proof](retry-budget.md)** | 25, 24, 19, 19, 17, 19, 23, 23, 20, 18 | Not run here |
 
-  The last shows that loopback hides the cost of a refusal. Not built: `f + 1` servers could state the time over a batch of queued joins, after which a device need not move.
-- **A lost quorum during an overload.** After 30 s of it at 1.4 times the capacity, the slow model stayed at 2 to 10 a second for as long as the load lasted, 90 s. Resetting connections meanwhile, or an unbounded tolerance, changed little.
-  Servers five times as fast recovered at once from 10 s at twice their capacity.
+  The third row shows that loopback hides the cost of a refusal. Casts that start after the closing time get no proof.
+- **A lost quorum during an overload (K860).** After 30 s without one at 1.3 times the capacity, the slow model does not recover while the load lasts. Servers five times as fast recovered at once from 10 s at twice their capacity.
+
+  | Variant | The 90 s after the outage |
+  | --- | --- |
+  | A tolerance of 30 s, whose end redirects every queue | 0, 4, 2 |
+  | The same, and pages retry after 10 s | 0, 0, 0 |
+  | **A tolerance of 120 s** | 3, 5, 8 |
+  | The same, and pages retry after 10 s; after 30 s | 3, 7, 10; 9, 9, 5 |
+  | An unbounded tolerance, and connections are reset during the outage | 3, 7, 10 |
+
+  The remaining loop: lag delays the reserve's certificate, so 10 to 17 devices a second deposit exclusively. Each such deposit is recorded at once, its late proof causes look-ups, and both keep the lag.
+  Not tried: a longer wait for the certificate, or a budget for the exclusive deposits beyond the reserve.
 - **A late proof costs handshakes.** A device asks `1.5 f` other servers if a deposit's proof takes over 15 s, so recording a queued cast's deposit costs more than serving it.
 - **A short grace (L15).** With 30 s, queued devices move after 12 s. Twice the capacity for 80 s into the close gave 17, 7, 9, 11, 7 a second. All 5,620 were counted, but only since the grace paused for about 220 s of its 300.
   A gateway now refuses connections only behind a long queue, which pauses the grace on a majority, or with 512 waiting. Slow admitted casts still do not pause it, for the reasons of [K362](backlog-pause.md).
@@ -88,6 +102,6 @@ Five servers with about a tenth of a core each, on a virtual machine whose speed
 
 ## Costs
 
-- A busy gateway that the leader omits for another reason, such as a slow disk, delays its devices by up to 30 s instead of 1.5. So does one in a minority that spans two regions. One that is cut off still releases them within 3 s.
+- A busy gateway that the leader omits for another reason, such as a slow disk, delays its devices until their own timeout, 45 s for an admitted cast, instead of 1.5 s. So does one in a minority that spans two regions. One that is cut off still releases them within 3 s.
 - A full gateway has about 190 MB more, computed from 38 KB for a session. It asks for 20,480 descriptors; macOS allows half of that, and so 7,680 connections.
 - On loopback, a rate limit would keep more goodput far above the capacity, as the third row shows.

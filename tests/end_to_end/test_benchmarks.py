@@ -13,6 +13,7 @@ import pytest
 from benchmarks import api_readers
 from tests.end_to_end.commands import run_ruvera
 from tests.end_to_end.harness import REPOSITORY_ROOT
+from tests.simulation.harness.scenarios import MissedConditionError
 
 
 def run_module(*arguments):
@@ -66,6 +67,22 @@ def test_twice_the_capacity_for_two_minutes_keeps_the_goodput_and_counts_everybo
     assert min(goodputs[1:5]) > 24 / 3 and fmean(goodputs[1:5]) > 24 / 2, output
     assert re.search(r"uncounted: 0 of \d+ who stayed, 0 of \d+ who left", output), output
     assert "The count is exact." in output
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(
+    strict=True, raises=MissedConditionError, reason="K860: exclusive deposits keep the lag"
+)
+def test_goodput_returns_after_a_lost_quorum_during_an_overload(tmp_path):
+    """These servers carry about 35 casts a second. Two of the five are cut off for 30 s."""
+    steps = "--step 1000:30 --step 2750:150 --dropouts 0 --repeaters 0"
+    run_ruvera(tmp_path, f"trace {steps} --seed 1 --output trace.csv")
+    options = "--servers 5 --slowdown 15 --window-s 30 --cut-region-s 60 --stop-s 150"
+    output = run_module("benchmarks.virtual_overload", tmp_path / "trace.csv", *options.split())
+    goodputs = [float(text) for text in re.findall(r"([0-9.]+) counted/s", output)]
+    assert goodputs[1] > 35 / 2, output
+    if goodputs[4] < 35 / 2:
+        raise MissedConditionError(f"the goodput is {goodputs[4]} a second after the outage")
 
 
 def test_virtual_latency_serves_every_device(tmp_path):

@@ -5,6 +5,7 @@ from math import inf
 
 from ruvera.node.context import NodeContext
 from ruvera.node.gateway.arrival import Arrival
+from ruvera.node.gateway.dissolve_outbox import MIN_CLUSTER_AGE_S
 from ruvera.node.timing import (
     DEVICE_TIMEOUT_S,
     FAILURE_DETECTION_S,
@@ -14,8 +15,9 @@ from ruvera.protocol.frames import MAX_BACKOFF_S, MAX_RECONNECT_DELAY_S
 
 # A leader election ends within 3 s of the failure. After that, another server may do better.
 OUTAGE_TOLERANCE_S = 3 * PEER_TIMEOUT_S - FAILURE_DETECTION_S
-# Load causes short outages too, and moving every device would then add the most load.
-BUSY_OUTAGE_TOLERANCE_S = 3 * DEVICE_TIMEOUT_S
+# Load causes outages too, and moving every device prolongs them. Each device has its own timeout,
+# so a busy gateway keeps them until their clusters may dissolve.
+BUSY_OUTAGE_TOLERANCE_S = MIN_CLUSTER_AGE_S
 # A voter who has waited longer for a step gains too little from the probes of other regions.
 WATCH_DURATION_S = DEVICE_TIMEOUT_S / 2
 # This many casts within MAX_BACKOFF_S suggest that their devices find no available gateway.
