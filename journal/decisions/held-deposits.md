@@ -34,17 +34,17 @@ A copy on a second server was not built. It alone would survive a gateway that s
 
 | Fallbacks that an uncongested gateway records | 16 to 26 s | 46 to 54 s | Recorded, of the casts from 26 to 36 s |
 | --- | --- | --- | --- |
-| Before: 35 a second, and all of departed or slow devices | 11.4; 19.2 | 4.0; 9.5 | 40%; 47% |
+| **35 a second, and all of departed or slow devices** | 11.4; 19.2 | 4.0; 9.5 | 40%; 47% |
 | The same with the store, without the exception for slow devices | 14.8 | 14.1 | 54% |
 | From a load of 40%, a tenth of the seated casts, and all of departed devices | 15.1 | 16.6 | 20% |
 | That tenth for departed devices too, with a burst of at least four | 10.4; 6.8; 9.6; 16.4; 14.3; 8.9 | 4.0; 0.9; 0.9; 9.0; 8.6; 0.9 | 7 to 13% |
 | With a burst of at least one | 10.4; 7.8; 10.1; 6.5 | 0.9; 0.8; 0.9; 2.0 | 5 to 10% |
-| **Only from a load of 60% or a lag of 15 ms** | 19.3; 11.3; 12.1 | 13.9; 7.3; 5.5 | 10 to 30% |
+| Only from a load of 60% or a lag of 15 ms (70072e9a) | 19.3; 11.3; 12.1 | 13.9; 7.3; 5.5 | 10 to 30% |
 | None at all | 4.5; 3.6 | 0.9; 0.8 | 0% |
 
 Later runs include other changes, the device's timer among them: the last two of the fourth row, the fifth row after its first run, the sixth, and the second run of the last.
 
-At 20 casts a second, the last window had 3.1 and 0.9 s with the chosen rule, and 1.1 s before. At the tester's 30 a second, which exceeded these cores' capacity, the median was 51 s with the fifth row, and 107 s before.
+At 20 casts a second, the last window had 3.1 and 0.9 s with the sixth row, and 1.1 s before. At the tester's 30 a second, which exceeded these cores' capacity, the median was 51 s with the fifth row, and 107 s before.
 
 - We guessed that the rate was the cause. The exception for departed devices mattered as much, since a device that changes its gateway looks departed.
 - The share is of seated casts, which a meter already counts, and not of completed ones. It thus grows when clusters fail.
@@ -55,11 +55,12 @@ At 20 casts a second, the last window had 3.1 and 0.9 s with the chosen rule, an
 | Before | 1,841 of 1,841 | 4.5 |
 | No budget below congestion | 1,841 of 1,841; 1,835 of 1,835 | 5.5; 5.7 |
 | The budget from a load of 40% | 1,833 of 1,841 | Over 1% left without a proof. |
-| **From 60% or 15 ms** | 1,841 of 1,841; 1,831 of 1,835 | Over 1% left without a proof. |
+| From 60% or 15 ms | 1,841 of 1,841; 1,831 of 1,835 | Over 1% left without a proof. |
 
 Without faults, 1,400 and 5,000 casts a minute on those cores counted everyone, with a `stay_p99_s` of 2.3 and 4.4. The latter was 2.0 before, and the cause was not separated from the other changes.
 
-**The chosen rule is a compromise, and misses both targets on contended cores.** Its two thresholds were fitted to these runs. We chose it over the fifth row since it loses fewer members.
+**No share was kept.** The fifth row trades members for speed. The sixth has two thresholds that were fitted to these runs, still lost members, and showed no gain over the first.
+So the rule of 0.6.0 stays, and K573 is open. A share needs a second copy of each held deposit first, so that waiting loses nobody.
 
 ## The grace
 

@@ -96,51 +96,11 @@ def test_all_devices_deposit_exclusively_after_two_seconds_without_a_reserve(ele
 
 @pytest.mark.usefixtures("full_reserve")
 def test_fallbacks_of_connected_devices_are_recorded_within_the_rate(election, monkeypatch):
-    monkeypatch.setattr(deposit_backlog, "MIN_RATE", len(election.world.hosts))
-    set_loads(election, {1: 0.65})
+    monkeypatch.setattr(deposit_backlog, "MAX_RATE", len(election.world.hosts))
     send_fallbacks(election, range(100, 124))
     for duration_s, expected_count in [(0.7, 10), (8, 18)]:
         election.world.run_for(duration_s)
         assert count_recorded_fallbacks(election) == expected_count
-
-
-@pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(("voter_rate", "expected_count"), [(0, 2), (150, 24)])
-def test_loaded_gateways_budget_follows_the_seated_casts(
-    election, monkeypatch, voter_rate, expected_count
-):
-    set_loads(election, {1: 0.65})
-    traffic_meter = election.world.hosts[1].program.placement.traffic
-    monkeypatch.setattr(traffic_meter, "get_voter_rate", lambda: voter_rate)
-    send_fallbacks(election, range(100, 124))
-    election.world.run_for(1)
-    assert count_recorded_fallbacks(election) == expected_count
-
-
-@pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize(("lag_s", "expected_count"), [(0.01, 24), (0.025, 2)])
-def test_half_loaded_gateway_has_a_budget_only_while_it_lags(election, lag_s, expected_count):
-    set_loads(election, {1: 0.5}, lag_s)
-    send_fallbacks(election, range(100, 124))
-    election.world.run_for(1)
-    assert count_recorded_fallbacks(election) == expected_count
-
-
-@pytest.mark.usefixtures("full_reserve")
-def test_departed_members_share_the_budget_after_the_connected_ones(election):
-    """K573: a move to another gateway looks like a departure, which had no limit."""
-    cpu_shares = {1: 0.8}
-    set_loads(election, cpu_shares)
-    for device in send_fallbacks(election, range(100, 120)):
-        device.answers_heartbeats = False
-    election.world.run_for(30)
-    connected_devices = send_fallbacks(election, range(120, 122))
-    cpu_shares[1] = 0.65
-    election.world.run_for(3)
-    assert count_recorded_fallbacks(election) == len(connected_devices)
-    assert all(map(election.get_state().has_deposit, range(120, 122)))
-    election.world.run_for(110)
-    assert count_recorded_fallbacks(election) == 22
 
 
 @pytest.mark.usefixtures("full_reserve")
@@ -181,8 +141,13 @@ def test_congested_servers_record_no_fallback_of_a_voter_whom_peers_count(electi
     assert count_recorded_fallbacks(election) == 0
 
 
+UNBOUNDED_FALLBACK_SHARE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K573: MAX_RATE can be all of the traffic"
+)
+
+
 @pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize("cpu_share", [0.75, 0.65])
+@pytest.mark.parametrize("cpu_share", [0.75, pytest.param(0.65, marks=UNBOUNDED_FALLBACK_SHARE)])
 def test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count(election, cpu_share):
     """Servers on a contended host report a load just below BUSY_LOAD, and every cast is slow."""
     set_loads(election, dict.fromkeys(range(len(election.world.hosts)), cpu_share))

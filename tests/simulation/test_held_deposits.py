@@ -195,7 +195,7 @@ def test_refused_fallbacks_are_kept_and_block_no_exclusive_deposit(election, mon
     record_messages(election, StoreDeposits, lambda x: not x.deposits[0].public.is_exclusive)
     for voter, deposit in enumerate(fallbacks, 100):
         get_backlog(election, 1).add_late_deposit(voter, deposit)
-    election.world.run_for(0.15)
+    election.world.run_for(1.15)
     assert len(node.deposits.recorder._batches) == recorder.MAX_OPEN_BATCH_COUNT
     get_backlog(election, 1).add_late_deposit(110, exclusive)
     election.world.run_for(1)

@@ -49,12 +49,7 @@ class CastDriver:
         self._on_capacity = on_capacity
         self._deadlines = Deadlines(context.runtime, self.advance_cast)
         self.backlog = DepositBacklog(
-            context,
-            environment.clock,
-            self._recorder,
-            environment.placement.traffic,
-            is_congested,
-            self._handle_deposit_verdict,
+            context, environment.clock, self._recorder, is_congested, self._handle_deposit_verdict
         )
         self._recorder.subscribe(self.advance_voters)
 
