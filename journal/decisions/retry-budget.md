@@ -18,6 +18,7 @@ Both sides have the servers of ee0100fa. Five server processes share one core wi
 
 **These runs show fewer refusals, and no gain in goodput.** The core's speed varied with the other load, so the overload differed between runs.
 An earlier pair had 1.8 against 13.8, but its second side also stored held deposits on disk.
+With every change of this release, two further pairs had 8.3 against 34.3 and 3.6 against 26.6, and 450 to 526 refusals against 2 to 9. The capacity was not measured again for them.
 
 `benchmarks/cpu_model.py` with five servers, a slowdown of 9 and 0.3 ms for a reset. Each row is one seed, stopped before its count. The variants are named by their delays after a reset.
 
