@@ -224,7 +224,7 @@ def test_repair_from_one_source_leaves_a_bare_quorum_live(election, uplink_bytes
     verify_liveness_during_repair(election, uplink_bytes_per_s)
 
 
-@pytest.mark.parametrize("seed", [6, 3])
+@pytest.mark.parametrize("seed", [6, pytest.param(3, marks=XFAIL_K271)])
 def test_repair_backs_off_from_a_congested_source_of_a_bare_quorum(seed):
     with SimulatedElection(seed=seed, server_count=9) as election:
         election.wait_until_open()

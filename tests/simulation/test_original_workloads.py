@@ -40,7 +40,7 @@ def test_second_devices_of_stalled_clusters_enter_no_peer_sum_and_are_counted():
 
 @pytest.mark.parametrize(
     "has_honest_holder",
-    [False, pytest.param(True, marks=expect_missed_condition("K850: a member misses the roster"))],
+    [pytest.param(False, marks=expect_missed_condition("K850: a member misses the roster")), True],
 )
 def test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits(has_honest_holder):
     with create_election(FOLLOWER) as election:

@@ -20,10 +20,8 @@ from tests.simulation.harness.operators import Operators
 from tests.simulation.harness.scenarios import (
     BEFORE_DEAL,
     BEFORE_RELEASE,
-    MissedConditionError,
     add_second_devices,
     assert_counted,
-    expect_missed_condition,
     expose_next_cluster,
     list_summed_sets,
     seat_exposed_voters,
@@ -123,7 +121,6 @@ def test_second_devices_enter_a_peer_sum_after_a_recovery_dropped_their_first():
         assert list_summed_sets(election) == [dropped_voters, second_voters]
 
 
-@expect_missed_condition("K850: one of the twelve members of the cluster deals late")
 def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():
     with create_election(FOLLOWER) as election:
         election.wait_until_open()
@@ -140,12 +137,8 @@ def test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum():
         wait_for_receipts_or_deposits(election, election.devices)
         finish_election(election, timeout_s=120)
         summed_voters = [voter for voters in list_summed_sets(election) for voter in voters]
-        assert len(set(summed_voters)) == len(summed_voters) > 0
+        assert len(set(summed_voters)) == len(summed_voters) >= 12
         assert election.get_state().ballot_count == RESERVE_SIZE + 22
-        if len(summed_voters) < 12:
-            raise MissedConditionError(
-                f"peers have summed {len(summed_voters)} ballots, expected at least 12"
-            )
 
 
 def test_second_device_shows_the_receipt_whenever_its_voter_casts_during_the_look_up():

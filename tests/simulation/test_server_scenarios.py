@@ -20,8 +20,6 @@ from tests.simulation.harness.final_checks import (
 from tests.simulation.harness.ledger_monitor import has_evidence
 from tests.simulation.harness.scenarios import (
     STEPS,
-    MissedConditionError,
-    expect_missed_condition,
     inject_fault_at_step,
 )
 
@@ -29,12 +27,8 @@ from tests.simulation.harness.scenarios import (
 @pytest.mark.parametrize("step", STEPS, ids=str)
 @pytest.mark.parametrize("action", ["kill", "pause"])
 def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
-    election: SimulatedElection, action: str, step: tuple[str, int], request: pytest.FixtureRequest
+    election: SimulatedElection, action: str, step: tuple[str, int]
 ) -> None:
-    if (action, step) == ("kill", ("start", 1)):
-        request.applymarker(
-            expect_missed_condition("K850: eleven members remain, too few for a roster")
-        )
     hosts = election.world.hosts
     actions = {"kill": election.crash_server, "pause": lambda index: hosts[index].pause()}
     devices = election.add_devices(30)
@@ -53,10 +47,7 @@ def test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails(
     finish_election(election)
     # Too few members may have a paused coordinator's roster to dissolve it. A set counts them.
     assert (action, step[0]) == ("pause", "roster") or election.list_exposed_voters() == []
-    if waiting_count > 10:
-        raise MissedConditionError(
-            f"{waiting_count} voters had no receipt after 30 s, expected at most 10"
-        )
+    assert waiting_count <= 10
 
 
 @pytest.mark.parametrize("step", STEPS[:3], ids=str)

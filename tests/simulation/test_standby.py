@@ -16,7 +16,7 @@ from ruvera.node.evidence.messages import AttestationCopy, EvidenceStored
 from ruvera.node.gateway.gateway import Gateway
 from ruvera.node.lobby.messages import StartCluster
 from ruvera.node.lobby.placement import Placement
-from ruvera.protocol import frames
+from ruvera.protocol import depositor, frames
 from ruvera.protocol.sizes import compute_max_roster_bytes
 from ruvera.serialization import encode
 from tests.simulation.harness.device_socket import DeviceSocket
@@ -225,7 +225,9 @@ def test_standby_bounds_each_sender_and_drops_ended_clusters(election):
     assert [key[0] for key in standby._starts] == [sender] * MAX_ROSTER_COUNT
 
 
-def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election):
+def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election, monkeypatch):
+    # The slow device would otherwise deposit before the Hello's answer, and so get no seat.
+    monkeypatch.setattr(depositor, "MIN_STAY_S", 0.0)
     starts = record_messages(election, StartCluster)
     drop_until_reassignment(election, ForwardReply)
     election.add_devices(1, rtt_ms=1000, vanish_at=BEFORE_DEAL)
