@@ -165,6 +165,12 @@ Models wrote every review here; none is an expert audit.
 - [Which of two casts is the later one](decisions/order-of-casts.md)
 - [The last set has pages](decisions/paged-last-set.md)
 - [One function decides what a voter's screen says](decisions/screen-state.md)
+- [The device deposits by its own timer](decisions/device-timer.md)
+- [Held deposits, and when to record them](decisions/held-deposits.md)
+- [One sum for each cluster](decisions/one-sum.md)
+- [Accept once, and keep (K600)](decisions/overload-admission.md)
+- [A retry budget on the device (K600)](decisions/retry-budget.md)
+- [What a recovery retires](decisions/what-a-recovery-retires.md)
 
 ## Measurements
 
@@ -234,9 +240,11 @@ Models wrote every review here; none is an expert audit.
 - [Walk-through as a new user](reviews/user-walk-through.md)
 - [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
 - [The changed tests of 0.7.0](reviews/changed-tests-0.7.md)
+- [The changed tests of the recovery fixes in 0.7.0](reviews/changed-tests-recovery-0.7.md)
 
 ## Bugs without an id
 
 - [Tests that failed only sometimes](bugs/flaky-tests.md)
 - [A search for races in the real-time tests of 0.5.0](bugs/paused-test-runs.md)
 - [Failures that took 10,000 seeds to find](bugs/rare-seeds.md)
+- [Two seeds of the recovery simulations](bugs/two-recovery-seeds.md)

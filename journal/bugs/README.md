@@ -46,7 +46,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K37 | a limit | tests/admin/test_malicious_server.py::test_look_up_fails_if_one_server_denies_the_receipt_and_one_has_it | [k37-too-few-honest-answers](k37-too-few-honest-answers.md) |
 | K38 | median, period and admission fixed in aa599de, 424aef9, 07608c5; a restarted server with a minority of readings in 448e534; the delay is a limit, since a faster close would also follow a brief clock error | tests/node/test_election_clock.py::test_step_of_all_clocks_counts_as_an_outage_within_one_fast_turn, ::test_clocks_that_are_wrong_for_under_three_regular_turns_do_not_close, ::test_restarted_server_corrects_its_clock_with_a_minority_of_readings; ::test_step_of_all_clocks_does_not_close_within_four_fast_turns | [k38-clock-steps](k38-clock-steps.md) |
 | K39 | fixed in ea0dedd | tests/node/test_recovered_close.py::test_recovery_from_logs_before_the_opening_keeps_the_election_key | [k39-new-election-key](k39-new-election-key.md) |
-| K40 | open (delay only). No crash in one overload run; memory not measured. The cold-start part is not in the code | xfail tests/server/test_public_port.py::test_firefox_readers_leave_a_device_its_handshake_in_an_overload | [k40-overload](k40-overload.md) |
+| K40 | resets fixed; open as a delay of `status` and `amend extend` | tests/server/test_public_port.py::test_firefox_readers_leave_a_device_its_handshake_in_an_overload | [k40-overload](k40-overload.md) |
 | K41 | no change needed: the `Welcome` is harmless; the false absences are not reproduced; the 5.58 s are one roster that was lost with the leader, a bounded delay | none | [k41-mutated-welcome](k41-mutated-welcome.md), [k110-earlier-absences](k110-earlier-absences.md) |
 | K42 | server count fixed in 00c48fb, "1 votes" in 6f12824; of two duplicate processes the later one still wins, by design | tests/election/test_result.py; tests/consensus/test_rollback.py::test_start_with_a_quorum_of_consents_is_a_recovery | [k42-cosmetic-statements](k42-cosmetic-statements.md) |
 | K43 | fixed by deposits; no seed has an excuse for a malicious server | test_strict_forms.py::test_voters_of_a_gateway_that_withholds_their_tickets_are_counted; test_malicious_servers.py | [k43-attack-seeds](k43-attack-seeds.md) |
@@ -230,7 +230,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K221 | fixed by deposits | test_dropped_voters.py | [k221-dropped-voters](k221-dropped-voters.md) |
 | K222 | fixed | tests/node/test_ticks.py | [k222-future-outage](k222-future-outage.md), [ticks](../decisions/ticks.md) |
 | K223 | fixed in 803f923 | tests/admin/test_command_messages.py::test_commit_is_reported_if_the_output_is_on_a_full_disk | [k223-unreported-commit](k223-unreported-commit.md) |
-| K224 | headers and timeout fixed in 406bba7, parser errors in b66cac0; open after that attempt (xfail): the CPU of handshakes and WebSocket upgrades | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election, ::test_error_outside_the_routes_uses_the_budget | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
+| K224 | fixed, except for the CPU of handshakes and valid WebSocket upgrades | tests/server/test_public_port.py::test_error_outside_the_routes_names_the_election, ::test_error_outside_the_routes_uses_the_budget | [k224-errors-outside-the-routes](k224-errors-outside-the-routes.md) |
 | K225 | fixed in 404eee4 | tests/server/test_public_port.py::test_connections_with_large_buffers_evict_each_other | [k225-large-device-buffers](k225-large-device-buffers.md) |
 | K226 | fixed: servers use the lower bound, and warn `time_unknown` | tests/node/test_ticks.py; tests/server/test_status.py | [k226-rebooted-fast-clocks](k226-rebooted-fast-clocks.md), [time-bounds](../decisions/time-bounds.md) |
 | K227 | fixed in 803f923 | tests/admin/test_command_messages.py::test_reminder_list_notes_the_members_whom_another_copy_added | [k227-reminders-omit-added-members](k227-reminders-omit-added-members.md) |
@@ -356,11 +356,11 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K570 | fixed: a cluster whose deals were all late was dissolved, which prolonged an overload | test_slow_deals.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
-| K573 | open (xfail; two attempts failed): recorded fallbacks prolong an overload of shared cores | xfail test_deposit_backlog.py::test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count[0.65] | [starved-hosts](../decisions/starved-hosts.md) |
-| K600 | partly fixed: the retries of refused devices collapse an overloaded cluster. Open (xfails): a short grace moves queued devices long before the close, and no rate bounds the resets | test_gateway_scenarios.py::test_refused_devices_raise_the_connection_limit_until_their_retries_end; xfail ::test_queued_devices_keep_their_gateways_long_before_the_close[30], tests/server/test_public_port.py::test_throttled_listener_resets_at_most_one_backlog_in_a_tick | [admission-at-the-limit](../decisions/admission-at-the-limit.md) |
+| K573 | open (xfail; three attempts failed) | xfail test_deposit_backlog.py::test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count[0.65] | [k573-recorded-fallbacks](k573-recorded-fallbacks.md) |
+| K600 | the collapse is fixed; open (xfail): a short grace moves queued devices | test_busy_gateway.py; xfail test_gateway_scenarios.py::test_queued_devices_keep_their_gateways_long_before_the_close[30] | [k600-overload-collapse](k600-overload-collapse.md), [k600-unbounded-retries](k600-unbounded-retries.md) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |
-| K620 | open (xfails), no attempt: at the start of an overload, deposit requests come after members have left | xfail test_overload_onset.py::test_lagging_gateway_requests_deposits_before_queued_members_leave[no_reserve], [late_signers] | [k620-late-deposit-requests](k620-late-deposit-requests.md) |
+| K620 | fixed | test_overload_onset.py | [k620-late-deposit-requests](k620-late-deposit-requests.md) |
 | K690 | open (xfail), no attempt: the event loop encodes each segment, so the largest set stalls a bare quorum's signers | xfail tests/node/test_evidence_segments.py::test_bare_quorum_encodes_a_segment_only_in_jobs | [erasure-coding](../decisions/erasure-coding.md#limits) |
 | K691 | a limit of the scan's cursor: `/readyz` does not wait for the check of earlier evidence | tests/node/test_scan_cursor.py::test_rows_below_the_cursors_are_repaired_after_the_readiness | [large-roll](../decisions/large-roll.md#up-to-readyz) |
 | K601 | fixed, in the monitor: it missed a dropped branch that a snapshot covered | test_excuses.py::test_snapshot_of_a_dropped_branch_does_not_extend_the_monitored_ledger | [k601-snapshot-publishes-nothing](k601-snapshot-publishes-nothing.md) |
@@ -423,30 +423,43 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K756 | fixed | tests/client/test_commands.py::test_vote_begins_before_the_review_of_given_answers | [k756-review-in-the-grace](k756-review-in-the-grace.md) |
 | K757 | fixed; limit: a disk that refuses a truncation or finishes no write | tests/protocol/test_depositor.py, tests/client/test_slow_storage.py, test_receipt_command.py, web/tests/unit/deposit.test.ts, voter.test.ts | [k757-choice-on-disk](k757-choice-on-disk.md) |
 | K758 | fixed | tests/client/test_slow_storage.py | [k758-full-or-slow-disk](k758-full-or-slow-disk.md) |
-| K759 | open (xfail), no attempt | xfail tests/protocol/test_one_sum.py | [k759-two-sums-of-one-cluster](k759-two-sums-of-one-cluster.md) |
+| K759 | fixed; a dissolved cluster's sum remains | tests/protocol/test_one_sum.py | [k759-two-sums-of-one-cluster](k759-two-sums-of-one-cluster.md) |
 | K760 | fixed | tests/simulation/test_deposit_ownership.py | [request-after-a-short-grace](k760-request-after-a-short-grace.md) |
-| K762 | open (xfail), no attempt | xfail test_leader_load.py::test_device_that_reaches_only_one_server_gets_a_proof[True] | [k762-leader-refers-every-open](k762-leader-refers-every-open.md) |
+| K762 | fixed | test_leader_load.py::test_device_that_reaches_only_one_server_gets_a_proof | [k762-leader-refers-every-open](k762-leader-refers-every-open.md) |
 | K770 | fixed | tests/audit/test_export.py | [k770-checkpoint-never-saved](k770-checkpoint-never-saved.md) |
 | K771 | fixed | tests/admin/test_incomplete_ledger.py | [k771-postal-count-ignores-a-rollback](k771-postal-count-ignores-a-rollback.md) |
 | K772 | fixed | tests/audit/test_stopped_servers.py | [k772-data-export-hides-rollback](k772-data-export-hides-rollback.md) |
 | K773 | fixed | tests/client/test_slow_downloads.py | [k773-slow-name-resolution](k773-slow-name-resolution.md) |
 | K781 | fixed | tests/admin/test_incomplete_ledger.py | [k781-reminder-list-during-a-reissue](k781-reminder-list-during-a-reissue.md) |
-| K790 | open (strict xfail) | tests/admin/test_incomplete_ledger.py | [k790-replay-of-a-refused-amendment](k790-replay-of-a-refused-amendment.md) |
+| K790 | fixed; open after a recovery (xfail) | tests/admin/test_incomplete_ledger.py | [k790-replay-of-a-refused-amendment](k790-replay-of-a-refused-amendment.md) |
 | K796 | fixed | tests/node/test_evidence_segments.py | [k796-copied-fragments](k796-copied-fragments.md) |
 | K800 | fixed before its release | tests/ledger/test_paged_set.py | [k800-two-pages-with-one-id](k800-two-pages-with-one-id.md) |
-| K810 | partly fixed | tests/simulation/test_forked_recoveries.py, tests/audit/test_stopped_servers.py | [k810-later-branch-counts-as-retired](k810-later-branch-counts-as-retired.md) |
+| K810 | fixed | tests/simulation/test_forked_recoveries.py, tests/audit/test_stopped_servers.py | [k810-later-branch-counts-as-retired](k810-later-branch-counts-as-retired.md) |
 | K811 | fixed | tests/simulation/test_forked_recoveries.py | [k811-named-root-overrides-close](k811-named-root-overrides-close.md) |
-| K812 | open | tests/audit/test_stopped_servers.py | [k812-complete-record-exits-with-3](k812-complete-record-exits-with-3.md) |
+| K812, K923 | fixed; open for a file of 0.6.0 (xfail) | tests/audit/test_stopped_servers.py | [k812-complete-record-exits-with-3](k812-complete-record-exits-with-3.md) |
 | K813 | fixed | tests/simulation/test_forked_recoveries.py | [k813-choice-repeats-without-discard](k813-choice-repeats-without-discard.md) |
 | K820 | fixed | tests/simulation/test_order_of_casts.py | [repeated-vote-omits-the-caveat](k820-repeated-vote-omits-the-caveat.md) |
 | K821 | fixed | web/tests/unit/choice-age.test.ts | [sleep-before-the-cast-starts](k821-sleep-before-the-cast-starts.md) |
 | K822 | fixed | tests/simulation/test_recovery_after_result.py | [not-ready-after-a-late-recovery](k822-not-ready-after-a-late-recovery.md) |
 | K830 | fixed | tests/admin/test_postal_commands.py | [k830-id-with-a-delimiter-above-the-header](k830-id-with-a-delimiter-above-the-header.md) |
 | K831 | fixed | tests/admin/test_postal_commands.py | [k831-missing-deposit-reported-as-a-vote](k831-missing-deposit-reported-as-a-vote.md) |
-| K832 | fixed; open if a recovery dropped the reissue too (strict xfail) | tests/admin/test_postal_commands.py | [k832-reissue-before-a-lost-mark](k832-reissue-before-a-lost-mark.md) |
+| K832 | fixed | tests/admin/test_postal_commands.py | [k832-reissue-before-a-lost-mark](k832-reissue-before-a-lost-mark.md) |
 | K833 | fixed; limit: a line with only an ID can equal a title, which a note quotes | tests/admin/test_roll_commands.py | [k833-roll-member-above-the-header](k833-roll-member-above-the-header.md) |
 | K834 | fixed | tests/admin/test_postal_commands.py | [k834-address-of-another-member](k834-address-of-another-member.md) |
 | K835 | fixed | tests/election/test_result.py | [k835-required-votes-ignore-the-none-option](k835-required-votes-ignore-the-none-option.md) |
-| K840 to K842 | open | web/tests/browser/open-screens.test.ts (3 expected failures) | [k840-untrue-texts-on-the-voter-page](k840-untrue-texts-on-the-voter-page.md) |
+| K840 to K842 | fixed | web/tests/browser/open-screens.test.ts | [k840-untrue-texts-on-the-voter-page](k840-untrue-texts-on-the-voter-page.md) |
 | K850, K851 | open (xfails) | See its page | [k850-shifted-seeds](k850-shifted-seeds.md) |
-| L18 | open | web/tests/unit/deposit.test.ts (expected failure) | [l18-reload-after-the-deal](l18-reload-after-the-deal.md) |
+| K860 | open (xfail; three attempts) | xfail tests/end_to_end/test_benchmarks.py::test_goodput_returns_after_a_lost_quorum_during_an_overload | [k860-lost-quorum-in-an-overload](k860-lost-quorum-in-an-overload.md) |
+| K880 | partly fixed | test_sets_in_overload.py | [k880-no-set-in-an-overload](k880-no-set-in-an-overload.md) |
+| K881 | fixed before any release | See its page | [k881-deposit-before-the-opening](k881-deposit-before-the-opening.md) |
+| K890 | fixed | test_held_deposits.py | [k890-backlog-report-not-withdrawn](k890-backlog-report-not-withdrawn.md) |
+| K900 | fixed before any release | tests/consensus/test_recent_commits.py | [k900-renewals-and-barriers](k900-renewals-and-barriers.md) |
+| K920 | open (xfail), no attempt | xfail test_forked_recoveries.py::test_cold_start_on_recovered_snapshots_is_reported_by_a_later_branch | [k920-cold-start-hides-a-later-branch](k920-cold-start-hides-a-later-branch.md) |
+| K921 | fixed | See its page | [k921-branch-listed-without-its-last-ballots](k921-branch-listed-without-its-last-ballots.md) |
+| K922 | fixed | See its page | [k922-addition-of-a-postal-voter](k922-addition-of-a-postal-voter.md) |
+| K924, K925 | K925 is fixed; K924 is the cost of K810's fix (xfails) | test_forked_recoveries.py; tests/consensus/test_rollback.py | [k925-holder-without-a-consent](k925-holder-without-a-consent.md) |
+| K930 | open (xfail), no attempt | xfail test_order_of_casts.py::test_malicious_coordinator_counts_no_older_cast | [k930-malicious-order-of-casts](k930-malicious-order-of-casts.md) |
+| L10 | two of its three texts are fixed | See its page | [l10-two-wrong-statuses](l10-two-wrong-statuses.md) |
+| L13 | fixed for a restart; open (xfail) for a gateway that stays down | test_held_deposits.py | [l13-held-deposits-in-memory](l13-held-deposits-in-memory.md) |
+| L18 | fixed | web/tests/unit/deposit.test.ts | [l18-reload-after-the-deal](l18-reload-after-the-deal.md) |
+| L25 | open (xfail) | xfail test_voided_reserve.py | [constant-reserve](../decisions/constant-reserve.md) |

@@ -8,14 +8,11 @@ Each test keeps its seed, workload and limits. The one condition that fails is c
 
 | Test in `tests/simulation` | What the seed now does | Elsewhere |
 | --- | --- | --- |
-| `test_dropped_set_seed.py` | Restores its set, and has no violation. | `test_excuses.py` builds K521's case directly. |
-| `test_campaign.py::test_receipt_of_a_set_that_cannot_return_after_a_waiver_is_no_violation` | The same. | |
-| `test_second_devices.py::test_voters_with_a_device_on_each_side_of_a_split_are_in_one_sum` | A member with a round trip of 295 ms is left out of a roster of 12, so peers sum 11. Nobody is in two sums, and all are counted. | |
-| `test_server_scenarios.py::test_thirty_voters_are_counted_unexposed_when_their_coordinator_fails`, killed at the start | Eleven members lack a receipt after 30 s, where the test allows ten. All have proofs, and are counted. | A roster needs twelve. |
-| `test_original_workloads.py::test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits[True]` | After the recovery, a roster takes 19 of 20 members. The last has a proof instead of a receipt, and is counted. | |
+| `test_original_workloads.py::test_silent_server_blocks_a_recovery_only_if_no_other_has_the_commits[False]` | After the recovery, a roster takes 19 of 20 members. The last has a proof instead of a receipt, and is counted. | Before the overload's fixes, the other case did that. |
 | `test_fallback_requests.py::test_servers_sign_only_while_twelve_deposits_are_exclusive[False]` | It asks as soon as the first server has committed the deletions, and two servers still get a proof. | Its other case waits for every server's commit, and passes. |
+| `test_lobby_rules.py::test_sixty_voters_of_all_regions_have_receipts_within_one_roster` | Its slowest receipt takes 4.62 s, where the test allows 4.6. | Three of six seeds missed that before the device's timer, and five after it, with the same mean. |
 
-Next: build each case directly, so that it does not depend on a seed.
+Four others were listed here. Those of a split and of a killed coordinator pass whole again. Two seeds no longer dropped a set for good, so `test_excuses.py` now runs both cases to a result without a seed.
 
 ## K851: more connections and deposits
 
@@ -32,7 +29,7 @@ A device now makes its fallback during the pause, from its first join, and gatew
 
 ## Two other changes
 
-- Seed 3 of `tests/node/test_evidence_repair.py` no longer shows K271, so it must now pass. The case with 50 kB/s still shows that bug.
+- Seed 3 of `tests/node/test_evidence_repair.py` showed K271 in 0.6.0, passed for a while, and shows it again.
 - `test_every_message_and_entry_type_is_forged` lists the new `page_prepared` among the entries that a leader refuses, like the other attested ones.
 
 A model that wrote none of these changes read them, except for the last and that of `test_original_workloads.py`. It found the added wait less strict, and that `pytest.fail` as the expected exception would hide a timeout. Both are corrected.
