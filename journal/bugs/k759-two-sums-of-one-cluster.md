@@ -31,4 +31,4 @@ Evidence keeps `t` of the confirmations, so no record changes. A successor may r
 ## What remains
 
 Four accomplices can still obtain the sum of a dissolved cluster, and its members who did not release deal again. That sum and the retry's differ by at least `t - a` honest ballots: three in a cluster of 10, eight in one of 20.
-The ledger does not mark those releasers, so this holds only while they keep to their devices.
+The ledger does not mark those releasers, so this holds only while they keep to their devices. `test_one_sum.py` has a strict expected failure for it.

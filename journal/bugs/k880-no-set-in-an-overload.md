@@ -23,4 +23,4 @@ In one run of `benchmarks.overload threefold` with the fix, sets counted 92 whil
 
 ## Test
 
-`tests/simulation/test_sets_in_overload.py`.
+`tests/simulation/test_sets_in_overload.py`, with a strict expected failure for what stays.

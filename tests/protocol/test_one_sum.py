@@ -102,3 +102,22 @@ def test_member_neither_confirms_nor_releases_for_a_set_without_it():
         cluster.certify_set(range(1, VICTIM), [VICTIM])
     cluster.certify_set(range(1, VICTIM))
     assert cluster.members[VICTIM].deliver_frame(cluster.certificate) is None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K759: a dissolved cluster's sum is released"
+)
+def test_no_honest_ballot_is_in_the_sums_of_a_dissolved_cluster_and_of_its_retry():
+    cluster, accomplices = create_dealt_cluster(), range(1, 5)
+    cluster.certify_set(cluster.members)
+    confirmed_states = {position: cluster.members[position].state for position in accomplices}
+    cluster.collect_releases(range(1, 9))
+    for position, state in confirmed_states.items():
+        cluster.members[position].state = state
+    cluster.abort_cluster(cluster.collect_dissolves())
+    honest_voters = [cluster.members[position] for position in range(9, VICTIM + 1)]
+    if unexposed := [voter for voter in honest_voters if not voter.join.header.exposure_count]:
+        retry = ScriptedCluster([*unexposed, *start_voters(cluster.ledger, range(12, 21))], 1)
+        retry.assemble_subtotal()
+        if shared := set(cluster.subtotal.voter_indexes) & set(retry.subtotal.voter_indexes):
+            pytest.fail(f"voters {sorted(shared)} are in two peer sums")

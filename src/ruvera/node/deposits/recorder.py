@@ -57,6 +57,7 @@ class _Batch:
     started_s: float
     is_exclusive: bool
     payload: bytes | None = None
+    has_seen_outage: bool = False
 
 
 class DepositRecorder:
@@ -229,10 +230,19 @@ class DepositRecorder:
             if (is_overdue and self._is_batch_obsolete(batch)) or self._is_batch_refused(batch):
                 self._requeue_batch(digest)
             elif batch.payload is None:
-                batch.upload.retry_if_due()
+                self._retry_upload(batch)
             else:
                 batch.submitter.submit_if_due(batch.payload)
         self._start_due_batches()
+
+    def _retry_upload(self, batch: _Batch) -> None:
+        """An outage stops the grace but not the backoff, which could then outlast the grace."""
+        if not self._context.replica.is_live:
+            batch.has_seen_outage = True
+        elif batch.has_seen_outage and self._context.state.grace_started_index is not None:
+            batch.has_seen_outage = False
+            batch.upload.skip_backoff()
+        batch.upload.retry_if_due()
 
     def _handle_entry(self, _index: int, entry: Entry, verdict: Verdict) -> None:
         if self._batches and isinstance(entry, DepositsRecorded):

@@ -72,6 +72,10 @@ class Upload:
         self._signatures[sender] = message.signature
         self._finish_if_stored()
 
+    def skip_backoff(self) -> None:
+        """Make the next `retry_if_due` send the message."""
+        self._retry_s = -inf
+
     def retry_if_due(self) -> None:
         """Send the message again, and to further servers, after a timeout. Call it on each tick."""
         self._finish_if_stored()
