@@ -423,7 +423,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K756 | fixed | tests/client/test_commands.py::test_vote_begins_before_the_review_of_given_answers | [k756-review-in-the-grace](k756-review-in-the-grace.md) |
 | K757 | fixed; limit: a disk that refuses a truncation or finishes no write | tests/protocol/test_depositor.py, tests/client/test_slow_storage.py, test_receipt_command.py, web/tests/unit/deposit.test.ts, voter.test.ts | [k757-choice-on-disk](k757-choice-on-disk.md) |
 | K758 | fixed | tests/client/test_slow_storage.py | [k758-full-or-slow-disk](k758-full-or-slow-disk.md) |
-| K759 | fixed; a dissolved cluster's sum remains | tests/protocol/test_one_sum.py | [k759-two-sums-of-one-cluster](k759-two-sums-of-one-cluster.md) |
+| K759 | fixed; a dissolved cluster's sum remains (xfail) | tests/protocol/test_one_sum.py | [k759-two-sums-of-one-cluster](k759-two-sums-of-one-cluster.md) |
 | K760 | fixed | tests/simulation/test_deposit_ownership.py | [request-after-a-short-grace](k760-request-after-a-short-grace.md) |
 | K762 | fixed | test_leader_load.py::test_device_that_reaches_only_one_server_gets_a_proof | [k762-leader-refers-every-open](k762-leader-refers-every-open.md) |
 | K770 | fixed | tests/audit/test_export.py | [k770-checkpoint-never-saved](k770-checkpoint-never-saved.md) |
@@ -450,8 +450,9 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K840 to K842 | fixed | web/tests/browser/open-screens.test.ts | [k840-untrue-texts-on-the-voter-page](k840-untrue-texts-on-the-voter-page.md) |
 | K850, K851 | open (xfails) | See its page | [k850-shifted-seeds](k850-shifted-seeds.md) |
 | K860 | open (xfail; three attempts) | xfail tests/end_to_end/test_benchmarks.py::test_goodput_returns_after_a_lost_quorum_during_an_overload | [k860-lost-quorum-in-an-overload](k860-lost-quorum-in-an-overload.md) |
-| K880 | partly fixed | test_sets_in_overload.py | [k880-no-set-in-an-overload](k880-no-set-in-an-overload.md) |
+| K880 | partly fixed (xfail) | test_sets_in_overload.py | [k880-no-set-in-an-overload](k880-no-set-in-an-overload.md) |
 | K881 | fixed before any release | See its page | [k881-deposit-before-the-opening](k881-deposit-before-the-opening.md) |
+| K882 | fixed | test_upload_after_outage.py | [k882-upload-backoff-after-an-outage](k882-upload-backoff-after-an-outage.md) |
 | K890 | fixed | test_held_deposits.py | [k890-backlog-report-not-withdrawn](k890-backlog-report-not-withdrawn.md) |
 | K900 | fixed before any release | tests/consensus/test_recent_commits.py | [k900-renewals-and-barriers](k900-renewals-and-barriers.md) |
 | K920 | open (xfail), no attempt | xfail test_forked_recoveries.py::test_cold_start_on_recovered_snapshots_is_reported_by_a_later_branch | [k920-cold-start-hides-a-later-branch](k920-cold-start-hides-a-later-branch.md) |

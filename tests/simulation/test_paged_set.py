@@ -11,6 +11,7 @@ from ruvera.node.deposits.messages import StoreSetEvidence
 from ruvera.node.deposits.set_assembler import SetAssembler
 from ruvera.node.deposits.set_opener import SetOpener
 from ruvera.node.deposits.set_verifier import SetVerifier
+from ruvera.node.gateway.cast_deposit import CastDeposit
 from ruvera.node.lifecycle.officer_waiver import record_waiver_consent
 from ruvera.runtime import DeleteRange, Table
 from ruvera.trustee.decisions import Decisions
@@ -100,7 +101,9 @@ def count_copies(election, entry):
 
 
 @pytest.mark.parametrize("election", [StandingElection, KeyElection], indirect=True)
-def test_reserve_of_twelve_counts_all_fallbacks(election):
+def test_reserve_of_twelve_counts_all_fallbacks(election, monkeypatch):
+    # A gateway would otherwise ask a queued cast for a further exclusive deposit.
+    monkeypatch.setattr(CastDeposit, "may_become_exclusive", lambda _: False)
     assert not finish_election(election)
     assert_exact_tally(election)
     assert len(list_entries(election, entries.PagePrepared)) == PAGE_COUNT
