@@ -239,6 +239,17 @@ def test_outage_ends_with_vote_again_at_the_deadline(network, create_connection)
             assert interval_s < max(remaining_s / 3, frames.MAX_BACKOFF_S) + 0.01
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K940: unanswered attempts back off for up to 90 s",
+)
+def test_silent_outage_is_polled_within_the_maximum_backoff(network):
+    assert network.cast_ballot(lambda _: MockConnection([], NEVER_S)).outcome is Outcome.VOTE_AGAIN
+    if (interval_s := max(network.compute_intervals_s())) >= frames.MAX_BACKOFF_S + 0.01:
+        pytest.fail(f"two attempts were {interval_s} s apart")
+
+
 def test_outage_is_polled_with_bounded_jittered_backoff(network):
     network.cast_ballot(lambda _: MockConnection([frames.RetryAfter(0)]))
     intervals_s = network.compute_intervals_s()[8:]
@@ -284,6 +295,20 @@ def test_cast_after_a_failed_one_need_not_begin_in_the_preferred_region(network)
 
     assert network.run_coroutine(cast_repeatedly()) == {"wrong_code"}
     assert first_regions[0] == 0 and any(first_regions)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K941: the retries follow after 0, 4, 12 and 36 s",
+)
+def test_reset_before_tls_is_never_retried_at_once(network):
+    network.cast_ballot(lambda _: MockConnection([], connect_error=ConnectionResetError()))
+    for interval_s, minimum_s in zip(
+        network.compute_intervals_s()[:6], [0.25, 0.5, 1, 2, 2.5, 2.5], strict=True
+    ):
+        if not minimum_s < interval_s < 2 * minimum_s:
+            pytest.fail(f"an interval of {interval_s} s is outside 1 to 2 times {minimum_s} s")
 
 
 def test_reset_of_a_hedge_does_not_delay_a_slow_connection(network):

@@ -68,6 +68,24 @@ def test_count_is_exact_with_dropouts_at_every_step(member_count, option_count, 
     assert decrypt_counts(ledger) == [choices.count(option) for option in range(option_count)]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K944: a certificate needs the confirmation quorum",
+)
+def test_count_is_exact_if_only_a_threshold_of_members_confirms(cluster, ledger):
+    confirmers = range(1, cluster.deals.cluster.threshold + 1)
+    cluster.certify_set(cluster.members, confirmers)
+    try:
+        cluster.collect_releases(confirmers)
+    except VerificationError as error:
+        assert "8 signatures" in str(error)
+        pytest.fail("the members refuse the certificate")
+    cluster.commit_subtotal()
+    assert {deliver_receipt(voter) for voter in cluster.members.values()} == {Outcome.RECEIPT}
+    assert sum(decrypt_counts(ledger)) == len(cluster.members)
+
+
 def test_stage_survives_a_restart(cluster):
     voter = cluster.members[1]
     assert voter.load_device().stage is Stage.DEALT

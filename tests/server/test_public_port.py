@@ -4,7 +4,7 @@ import socket
 import sys
 import time
 import weakref
-from contextlib import suppress
+from contextlib import closing, suppress
 from math import inf
 from pathlib import Path
 from types import SimpleNamespace
@@ -551,6 +551,49 @@ def test_firefox_readers_leave_a_device_its_handshake_in_an_overload():
         control.admit_connection(create_socket(_FETCH_ALPN_LIST + _FIREFOX_EXTENSION))
     decision = control.admit_connection(create_socket(_WEBSOCKET_ALPN_EXTENSION))
     assert decision is AcceptDecision.START
+
+
+def create_throttled_control():
+    """Return a control for 5 devices a second whose clock stands still, and its burst size."""
+    gateway = Mock(should_prioritize_replay=False, get_max_connection_rate=lambda: 5.0)
+    control = admission.AdmissionControl(create_fake_runtime(), gateway, 100)
+    return control, sum(control.admit_client(ClientKind.DEVICE) for _ in range(30))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K942: the bucket holds 1 s of tokens"
+)
+def test_gateway_with_a_long_queue_gets_a_burst_of_at_most_three_handshakes():
+    _, burst_count = create_throttled_control()
+    assert 0 < burst_count <= 5
+    if burst_count > 3:
+        pytest.fail(f"{burst_count} handshakes started at once")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K943: only the devices bound the resets"
+)
+async def test_throttled_listener_resets_at_most_one_backlog_in_a_tick(monkeypatch):
+    """The runtime's clock stands still, while refused devices keep the accept queue full."""
+    tcp_socket = SimpleNamespace(
+        fileno=lambda: 10, recv=lambda *_: _WEBSOCKET_ALPN_EXTENSION, close=lambda: None
+    )
+    monkeypatch.setattr(sockets.TlsListener, "_accept_socket", lambda _: tcp_socket)
+    control, _ = create_throttled_control()
+    listening_socket = sockets.create_listening_socket(HOST, 0)
+    listener = sockets.TlsListener(
+        listening_socket,
+        None,
+        None,
+        control.admit_connection,
+        record_refusal=control.record_refusal,
+    )
+    with closing(listener):
+        for _ in range(2 * sockets.LISTEN_BACKLOG // sockets.MAX_ACCEPTS_PER_ITERATION):
+            listener._accept_connections()
+    assert control.refused_count
+    if control.refused_count > sockets.LISTEN_BACKLOG:
+        pytest.fail(f"{control.refused_count} connections were reset in one tick")
 
 
 async def test_upgrade_header_that_is_not_utf_8_logs_no_error(deployment, sessions, caplog):

@@ -62,19 +62,21 @@ def send_fallbacks(election, voter_indexes):
 
 
 @pytest.mark.usefixtures("full_reserve")
+@pytest.mark.parametrize("device_count", [20, 100])
 def test_member_of_a_stalled_cluster_deposits_after_two_seconds_in_excess_traffic(
-    election, monkeypatch
+    election, monkeypatch, device_count
 ):
     """L14: above 80,000 casts a minute, it was 6 s."""
-    monkeypatch.setattr(traffic.RateMeter, "get_rate", lambda _: 100.0)
+    if device_count > 20:  # At this rate, a lobby waits for more than 20 members.
+        monkeypatch.setattr(traffic.RateMeter, "get_rate", lambda _: 100.0)
     record_messages(
         election,
         ForwardReply,
         should_drop=lambda item: isinstance(frames.decode_device_frame(item.frame), frames.Release),
     )
     deposits = record_frames(election, frames.Deposit)
-    election.add_devices(100, rtt_ms=40.0)
-    for duration_s, expected_count in [(1.9, 0), (0.4, 100)]:
+    election.add_devices(device_count, rtt_ms=40.0)
+    for duration_s, expected_count in [(1.9, 0), (0.4, device_count)]:
         election.world.run_for(duration_s)
         assert len(deposits) == expected_count
     assert sum(item.public.join.header.exposure_count for item in deposits) >= 20
@@ -159,9 +161,21 @@ def test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count(electio
         pytest.fail(f"{recorded_count} fallbacks were recorded for {len(devices)} casts")
 
 
+REPEATED_FALLBACK = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K945: both gateways of a moved cast record it",
+)
+
+
 @pytest.mark.usefixtures("full_reserve")
-@pytest.mark.parametrize("stays_congested", [False, True])
-def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_congested):
+@pytest.mark.parametrize(
+    ("stays_congested", "allows_copies"),
+    [(False, True), pytest.param(False, False, marks=REPEATED_FALLBACK), (True, False)],
+)
+def test_members_who_leave_a_queue_are_counted(
+    election, monkeypatch, stays_congested, allows_copies
+):
     deposits = record_frames(election, frames.Deposit)
     with monkeypatch.context() as patch:
         limit_capacity(election, patch, 0)
@@ -172,9 +186,12 @@ def test_members_who_leave_a_queue_are_counted(election, monkeypatch, stays_cong
     election.world.run_for(3)
     # Both gateways of a cast that has moved have its deposit, and the ledger skips the second.
     assert election.get_state().deposits.recorded_count == RESERVE_SIZE + 20 * (not stays_congested)
-    assert count_recorded_fallbacks(election) <= (0 if stays_congested else len(deposits))
+    listed_count = count_recorded_fallbacks(election)
+    assert listed_count <= (0 if stays_congested else len(deposits))
     assert not finish_election(election)
     assert election.get_state().ballot_count == RESERVE_SIZE + 20
+    if listed_count > 20 and not allows_copies:
+        pytest.fail(f"the entries list {listed_count} fallbacks of 20 members")
 
 
 @pytest.mark.usefixtures("full_reserve")

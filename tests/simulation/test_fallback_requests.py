@@ -81,7 +81,7 @@ def test_members_are_counted_although_their_gateway_requests_fallbacks(monkeypat
         assert election.get_state().ballot_count == VOTER_COUNT
 
 
-def vote_after_a_spent_reserve(election, monkeypatch, honest_count):
+def vote_after_a_spent_reserve(election, monkeypatch, honest_count, is_replayed=False):
     """Let `honest_count` members use an honest gateway, and VOTER_COUNT the malicious one."""
     for trustee in election.trustees:
         trustee.crash()
@@ -89,9 +89,12 @@ def vote_after_a_spent_reserve(election, monkeypatch, honest_count):
     delete_reserve(election)
     election.schedule_close(600)
     host = corrupt_gateway(election, monkeypatch)
+    if is_replayed:
+        replay_certificate(host, monkeypatch)
     for region in [2] * honest_count + [1] * VOTER_COUNT:
         election.wait_for_devices(election.add_leaving_devices(1, region=region, rtt_ms=70.0))
-    assert all(device.deposit_s for device in election.devices)
+    if unproven_count := sum(not device.deposit_s for device in election.devices):
+        pytest.fail(f"{unproven_count} members left without a proof")
     election.schedule_close()
     election.wait_until(lambda: election.get_state().counts, 120, "result")
     election.malicious_servers = frozenset([host.index])
@@ -107,11 +110,19 @@ def test_ten_members_on_honest_gateways_replace_a_spent_reserve(monkeypatch):
         assert vote_after_a_spent_reserve(election, monkeypatch, 10) == {"counted": 22}
 
 
-def test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve(monkeypatch):
+REPLAYED_CERTIFICATE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K946: a certificate outlasts its reserve"
+)
+
+
+@pytest.mark.parametrize("is_replayed", [False, pytest.param(True, marks=REPLAYED_CERTIFICATE)])
+def test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve(
+    monkeypatch, is_replayed
+):
     """K294: none of the 21 later members was counted."""
     with StandingElection(0, 5) as election:
         election.wait_until_open()
-        assert vote_after_a_spent_reserve(election, monkeypatch, 9) == {"counted": 21}
+        assert vote_after_a_spent_reserve(election, monkeypatch, 9, is_replayed) == {"counted": 21}
 
 
 def test_replayed_certificate_yields_no_proof_without_a_reserve(standing_election, monkeypatch):

@@ -1,6 +1,6 @@
 """A gateway's early connections, queue, availability and distrust of its peers."""
 
-from math import inf
+from math import ceil, inf
 
 import pytest
 from msgspec.structs import replace
@@ -308,6 +308,22 @@ def test_connections_are_limited_only_by_the_free_sessions_behind_a_long_queue(
         RawDevice(election, 1, election.create_hello(voter_index))
     assert rates[:60] == 60 * [inf]
     assert rates[60:] == [max(200 - x, cast_scheduler.MIN_CONNECTION_RATE) for x in range(60, 200)]
+
+
+def test_retrying_devices_are_accepted_behind_a_queue_without_goodput(election, monkeypatch):
+    limit_capacity(election, monkeypatch, voters_per_s=0)
+    disable_balancing(election)
+    host = election.world.hosts[1]
+    control = AdmissionControl(host.runtime, host.program.gateway, 0, get_busy_time_s=lambda: 0.0)
+    for voter_index in range(100):
+        RawDevice(election, 1, election.create_hello(voter_index))
+    waiting_count = 1000
+    for _ in range(300):
+        election.world.run_for(0.1)
+        for _ in range(ceil(waiting_count / 40)):  # Each device retries every 4 s.
+            waiting_count -= control.admit_client(ClientKind.DEVICE)
+    # MIN_CONNECTION_RATE alone accepts 150 devices in these 30 s.
+    assert waiting_count < 250
 
 
 def test_retries_of_refused_devices_do_not_make_a_full_gateway_evict_more(election, monkeypatch):

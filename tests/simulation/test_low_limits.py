@@ -4,11 +4,11 @@ from pkgutil import resolve_name
 
 import pytest
 
-from tests.simulation.harness.low_limits import LOW_LIMITS
+from tests.simulation.harness.low_limits import DELETED_PREFIX, LOW_LIMITS
 from tests.simulation.run import run_seed
 
 
-@pytest.mark.parametrize("name", LOW_LIMITS)
+@pytest.mark.parametrize("name", [x for x in LOW_LIMITS if not x.startswith(DELETED_PREFIX)])
 def test_each_value_is_below_the_limit_of_the_product(name):
     assert max(LOW_LIMITS[name]) < resolve_name(name)
 

@@ -130,8 +130,14 @@ def test_attack_succeeds_only_without_its_rule(name):
         run_scenario()
 
 
+NO_CLUSTER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K947: the first 24 members all deposit"
+)
+
+
+@pytest.mark.parametrize("later_count", [pytest.param(0, marks=NO_CLUSTER), 20])
 @patch.multiple(malicious_server, MESSAGE_INTERVAL_S=0.02, ENTRY_INTERVAL_S=0.1)
-def test_every_message_and_entry_type_is_forged(monkeypatch):
+def test_every_message_and_entry_type_is_forged(monkeypatch, later_count):
     def record_submission(replica, payload):
         genuine_payloads.add(payload)
         submit(replica, payload)
@@ -144,7 +150,8 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
         election.world.run_for(20)
         wait_for_receipts_or_deposits(election, devices)
         # All of `devices` may have deposited, and only a genuine opening can be replayed.
-        wait_for_receipts_or_deposits(election, election.add_devices(20))
+        if later_count:
+            wait_for_receipts_or_deposits(election, election.add_devices(later_count))
         attacker = election.attackers[FOLLOWER]
 
         def submit_false_entries(entry_types):
@@ -176,6 +183,9 @@ def test_every_message_and_entry_type_is_forged(monkeypatch):
             submit_false_entries(expected_types - rejected)
             return rejected >= expected_types
 
+        accepted_types = {type(x[1]) for x in election.ledger.entries if not x[2].rejection}
+        if ClusterOpened not in accepted_types:
+            pytest.fail("the ledger has no opening to replay")
         # Only a replay gets a subtotal past an honest leader, and many forgeries do not decode.
         election.wait_until(has_rejected_every_type, 60, "a rejected entry of every type")
         for _, entry, _ in election.ledger.entries:

@@ -12,6 +12,7 @@ from tests.simulation.harness.observers import record_frames, record_messages
 RESERVE_SIZE = 12
 CAST_COUNT = 20
 STAY_S = 3.0
+POLL_INTERVAL_S = 0.1
 # The casts begin this long after the lag, so that it applies to all periodic messages.
 SETTLING_TIME_S = 3.0
 # The Hello and a gateway's timer of 2 s would each incur this lag.
@@ -56,8 +57,10 @@ def test_members_who_leave_the_queue_of_a_lagging_gateway_are_counted(
     connect_server, server = election._connect_server, election.manifest.servers[server_index]
     monkeypatch.setattr(election, "_connect_server", lambda _: connect_server(server))
     election.add_devices(CAST_COUNT, rtt_ms=70.0, leave_after_s=STAY_S)
-    election.world.run_for(STAY_S)
-    assert node.context.is_voting_live and node.gateway.queued_count == CAST_COUNT
+    for _ in range(round(STAY_S / POLL_INTERVAL_S)):
+        election.world.run_for(POLL_INTERVAL_S)
+        assert node.context.is_voting_live
+    assert node.gateway.queued_count == CAST_COUNT
     assert len({deposit.public.join.header.voter_index for deposit in deposits}) == CAST_COUNT
     assert not finish_election(election)
     assert election.get_state().ballot_count == has_reserve * RESERVE_SIZE + CAST_COUNT

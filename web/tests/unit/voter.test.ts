@@ -314,29 +314,36 @@ test("still tries to erase the stored attempt after a failed write", async () =>
   expect(decodeDeviceState(savedState)).toMatchObject({ attempt: null, is_exclusive: true });
 });
 
+async function castWithoutElectionKey(onLine: boolean, maxIntervalMs: number) {
+  vi.stubGlobal("navigator", { userAgent: navigator.userAgent, onLine });
+  const attemptTimesMs: number[] = [];
+  isReachable = () => attemptTimesMs.push(Date.now()) > 0 && Date.now() > 200_000;
+  vi.stubGlobal("fetch", () =>
+    isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
+  );
+  await loadClient();
+  const result = client.cast([[1]], options);
+  await vi.advanceTimersByTimeAsync(200_000);
+  const intervalsMs = attemptTimesMs
+    .slice(1)
+    .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
+  expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
+  expect(await waitForResult(result, 10)).toMatchObject({ reason: "already_voted" });
+  expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(maxIntervalMs);
+}
+
 test.each([
   [false, MAX_BACKOFF_MS],
   [true, CAST_TIMEOUT_MS / 3],
 ])(
   "keeps trying without the election key (online: %s), at intervals of up to %i ms",
-  async (onLine, maxIntervalMs) => {
-    vi.stubGlobal("navigator", { userAgent: navigator.userAgent, onLine });
-    const attemptTimesMs: number[] = [];
-    isReachable = () => attemptTimesMs.push(Date.now()) > 0 && Date.now() > 200_000;
-    vi.stubGlobal("fetch", () =>
-      isReachable() ? new Response() : Promise.reject(new TypeError("offline")),
-    );
-    await loadClient();
-    const result = client.cast([[1]], options);
-    await vi.advanceTimersByTimeAsync(200_000);
-    const intervalsMs = attemptTimesMs
-      .slice(1)
-      .map((timeMs, index) => timeMs - getItem(attemptTimesMs, index));
-    expect(Math.max(...intervalsMs)).toBeLessThanOrEqual(maxIntervalMs);
-    expect(Math.min(...intervalsMs.slice(8))).toBeGreaterThanOrEqual(MAX_BACKOFF_MS / 2);
-    expect(await waitForResult(result, 10)).toMatchObject({ reason: "already_voted" });
-  },
+  castWithoutElectionKey,
 );
+
+test.fails("K940: an online browser without the election key tries every 5 s", async () => {
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  await castWithoutElectionKey(true, MAX_BACKOFF_MS);
+});
 
 test("an outage does not raise Firefox's delay of WebSockets above 2 s", async () => {
   isReachable = () => false;
@@ -353,28 +360,35 @@ test("an outage does not raise Firefox's delay of WebSockets above 2 s", async (
   expect(failures.size).toBe(manifest.servers.length);
 });
 
+async function castThroughOutage(remainingS: number, maxDelayMs: number, stepMs = 10) {
+  vi.spyOn(Device.prototype, "getTimeUntilGraceEndMs").mockImplementation(
+    () => 70_000 + 1000 * remainingS - Date.now(),
+  );
+  vi.stubGlobal("navigator", {
+    userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0",
+    onLine: true,
+  });
+  isReachable = () => Date.now() > 70_000;
+  await loadClient();
+  const result = client.cast([[1]], options);
+  await vi.advanceTimersByTimeAsync(70_000 + maxDelayMs);
+  const sentTags = listSentTags().flat();
+  await waitForResult(result, stepMs);
+  expect(sentTags).toContain("open");
+}
+
 test.each([
   ["in the grace's last 15 s", 15, MAX_BACKOFF_MS + 2500],
   ["after the grace by its clock", 0, MAX_BACKOFF_MS],
   ["long before the close", 3600, CAST_TIMEOUT_MS / 3],
-])(
-  "another browser returns %s although the servers refuse readers",
-  async (_, remainingS, maxDelayMs) => {
-    vi.spyOn(Device.prototype, "getTimeUntilGraceEndMs").mockImplementation(
-      () => 70_000 + 1000 * remainingS - Date.now(),
-    );
-    vi.stubGlobal("navigator", {
-      userAgent: "AppleWebKit/537.36 (KHTML, like Gecko) Chrome/140.0",
-      onLine: true,
-    });
-    isReachable = () => Date.now() > 70_000;
-    await loadClient();
-    const result = client.cast([[1]], options);
-    await vi.advanceTimersByTimeAsync(70_000 + maxDelayMs);
-    expect(listSentTags().flat()).toContain("open");
-    await waitForResult(result, 10);
-  },
+])("another browser returns %s although the servers refuse readers", (_, remainingS, maxDelayMs) =>
+  castThroughOutage(remainingS, maxDelayMs),
 );
+
+test.fails("K940: another browser returns within 5 s of an outage before the close", async () => {
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  await castThroughOutage(3600, MAX_BACKOFF_MS, 200);
+});
 
 test("waits for the first status through an outage of over 30 minutes", async () => {
   getReply = () => (Date.now() > 1_900_000 ? WELCOME : encode(["retry_after", 60_000, null]));
