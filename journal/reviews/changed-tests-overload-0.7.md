@@ -1,6 +1,6 @@
 # The changed tests of the overload fixes in 0.7.0
 
-A model that wrote none of the changes read each change to an existing test or harness file from ee0100fa to 42f88165.
+A model that wrote none of the changes read each change to an existing test or harness file from ee0100fa to dddb2cbf.
 It skipped the regenerated vectors, and the tests of [the earlier review](changed-tests-recovery-0.7.md), except for 5889d431 and 344a7817.
 It ran the tests that it touched, and judged the others by reading. "As strict" is literal, even where the design requires the change.
 
@@ -18,6 +18,8 @@ Each original is a strict expected failure beside the changed test. None depends
 | K945 | `simulation/test_deposit_backlog.py`, `test_members_who_leave_a_queue_are_counted` | The entries may list one fallback for each `Deposit` frame, instead of exactly 20. | They list 22. The count is exact. |
 | K946 | `simulation/test_fallback_requests.py`, `test_members_are_counted_although_their_gateway_has_the_proof_of_a_spent_reserve` (K294) | The text was unchanged, but the gateway no longer replayed what a device now accepts, the certificate. The authors' replay test has only members who stay. | With the replay, its 12 members leave without a proof. See below. |
 | K947 | `simulation/test_malicious_servers.py`, `test_every_message_and_entry_type_is_forged` | 20 members were added. | The first 24 all deposit, so no opening exists to replay. This is a missed condition of the seed, and no safety violation. |
+| K948 | `simulation/test_paged_set.py`, `test_reserve_of_twelve_counts_all_fallbacks` | A patch disables the requests for further exclusive deposits. | With a trustee key, 13 deposits are exclusive instead of 12. The count is exact. The other original case passes. |
+| K949 | `simulation/test_standby.py`, `test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent` | A patch sets `MIN_STAY_S` to 0. | The device with a round trip of 1 s gets no seat, so the fault is not reached. |
 
 With K946's check of the proofs removed, none of the 21 later members is counted, as in K294. That includes the nine who have a proof from an honest gateway, since nine are too few for a set.
 Unlike in K294, the other 12 get no proof, and a gateway that discards their deposits has the same effect.
@@ -62,5 +64,6 @@ Unlike in K294, the other 12 get no proof, and a gateway that discards their dep
 | `harness/privacy_monitor.py`, `misbehaviors.py`, `planted_bugs.py`, `election.py`, `gateways.py`, `end_to_end/peer_server.py`, `client/mock_gateway.py` | No new excuse. A sum without a quorum's certificate is now a violation. |
 | `standing_model/`, `standing_mutants/mutants.toml` | The invariants remain, and two are added. The other mutants follow the source. |
 | The other files of `web/tests` | Field positions and renamed classes. The full disk and the navigation in one tab are the same faults. |
-| `test_before_opening.py`, `test_lying_gateway.py`, `test_order_of_casts.py`, `test_api.py`, `test_benchmarks.py`, `test_mirror.py`, `test_device_reset.py`, `test_officer_api.py`, `test_recent_commits.py`, `test_unchecked_parts.py`, `admin/test_malicious_server.py`, 344a7817 | Only additions. |
+| `test_before_opening.py`, `test_lying_gateway.py`, `test_order_of_casts.py`, `test_sets_in_overload.py`, `test_api.py`, `test_benchmarks.py`, `test_mirror.py`, `test_device_reset.py`, `test_officer_api.py`, `test_recent_commits.py`, `test_unchecked_parts.py`, `admin/test_malicious_server.py`, 344a7817 | Only additions. |
+| `test_lobby_rules.py`, `test_original_workloads.py`, `test_second_devices.py`, `test_server_scenarios.py`, `node/test_evidence_repair.py` | Only markers moved, with the same seeds and limits. The first and the last each gain an expected failure, of K850 and K271. |
 | 5889d431 | It restores the originals that the earlier review named as expected failures, adds its two assertions, and removes the excuse in `forked_election.py`. Two gaps remain: K924's simulation stops at the first of its 16 seeds that times out, and seed 810003 has no test. |

@@ -100,15 +100,32 @@ def count_copies(election, entry):
     return sum(bool(read_subtotal_evidence(host.disk, entry)) for host in election.world.hosts)
 
 
-@pytest.mark.parametrize("election", [StandingElection, KeyElection], indirect=True)
-def test_reserve_of_twelve_counts_all_fallbacks(election, monkeypatch):
-    # A gateway would otherwise ask a queued cast for a further exclusive deposit.
-    monkeypatch.setattr(CastDeposit, "may_become_exclusive", lambda _: False)
+FURTHER_EXCLUSIVE_DEPOSIT = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="K948: a queued cast gets a request for an upgrade",
+)
+
+
+@pytest.mark.parametrize(
+    ("election", "allows_upgrades"),
+    [
+        (StandingElection, False),
+        (StandingElection, True),
+        (KeyElection, False),
+        pytest.param(KeyElection, True, marks=FURTHER_EXCLUSIVE_DEPOSIT),
+    ],
+    indirect=["election"],
+)
+def test_reserve_of_twelve_counts_all_fallbacks(election, monkeypatch, allows_upgrades):
+    if not allows_upgrades:
+        monkeypatch.setattr(CastDeposit, "may_become_exclusive", lambda _: False)
     assert not finish_election(election)
     assert_exact_tally(election)
     assert len(list_entries(election, entries.PagePrepared)) == PAGE_COUNT
-    assert len(election.deposits.list_exclusive_voters()) == RESERVE_SIZE
     assert sum(device.has_receipt for device in election.devices) == FALLBACK_COUNT
+    if (exclusive_count := len(election.deposits.list_exclusive_voters())) != RESERVE_SIZE:
+        pytest.fail(f"{exclusive_count} deposits are exclusive, expected {RESERVE_SIZE}")
 
 
 @pytest.mark.parametrize("step", ["page", "id", "head"])

@@ -225,16 +225,26 @@ def test_standby_bounds_each_sender_and_drops_ended_clusters(election):
     assert [key[0] for key in standby._starts] == [sender] * MAX_ROSTER_COUNT
 
 
-def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(election, monkeypatch):
-    # The slow device would otherwise deposit before the Hello's answer, and so get no seat.
-    monkeypatch.setattr(depositor, "MIN_STAY_S", 0.0)
+UNSEATED_SLOW_DEVICE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K949: it deposits before the Hello's answer"
+)
+
+
+@pytest.mark.parametrize(
+    "min_stay_s", [0.0, pytest.param(depositor.MIN_STAY_S, marks=UNSEATED_SLOW_DEVICE)]
+)
+def test_resumed_cluster_does_not_wait_for_a_slow_member_that_is_absent(
+    election, monkeypatch, min_stay_s
+):
+    monkeypatch.setattr(depositor, "MIN_STAY_S", min_stay_s)
     starts = record_messages(election, StartCluster)
     drop_until_reassignment(election, ForwardReply)
     election.add_devices(1, rtt_ms=1000, vanish_at=BEFORE_DEAL)
     election.world.run_for(4)
     election.add_devices(31, rtt_ms=30)
     election.crash_server(wait_for_cluster(election)[1])
-    assert max(ticket.response_time_ms for ticket in starts[0][2].tickets) > 1000
+    if max(ticket.response_time_ms for ticket in starts[0][2].tickets) <= 1000:
+        pytest.fail("the slow device has no seat")
     proposals = record_frames(election, frames.Proposal)
     election.wait_until(lambda: list_entries(election, ClusterReassigned), 5, "successor")
     election.wait_until(lambda: proposals, 1.2, "proposal")
