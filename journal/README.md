@@ -241,6 +241,7 @@ Models wrote every review here; none is an expert audit.
 - [Review of vector ballots and the officer's tools](reviews/vector-ballots-and-officer.md)
 - [The changed tests of 0.7.0](reviews/changed-tests-0.7.md)
 - [The changed tests of the recovery fixes in 0.7.0](reviews/changed-tests-recovery-0.7.md)
+- [The changed tests of the overload fixes in 0.7.0](reviews/changed-tests-overload-0.7.md)
 
 ## Bugs without an id
 

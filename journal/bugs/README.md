@@ -450,6 +450,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K840 to K842 | fixed | web/tests/browser/open-screens.test.ts | [k840-untrue-texts-on-the-voter-page](k840-untrue-texts-on-the-voter-page.md) |
 | K850, K851 | open (xfails) | See its page | [k850-shifted-seeds](k850-shifted-seeds.md) |
 | K860 | open (xfail; three attempts) | xfail tests/end_to_end/test_benchmarks.py::test_goodput_returns_after_a_lost_quorum_during_an_overload | [k860-lost-quorum-in-an-overload](k860-lost-quorum-in-an-overload.md) |
+| K861 | fixed | tests/server/test_descriptor_limit.py | [k861-open-pages-take-all-descriptors](k861-open-pages-take-all-descriptors.md) |
 | K880 | partly fixed (xfail) | test_sets_in_overload.py | [k880-no-set-in-an-overload](k880-no-set-in-an-overload.md) |
 | K881 | fixed before any release | See its page | [k881-deposit-before-the-opening](k881-deposit-before-the-opening.md) |
 | K882 | fixed | test_upload_after_outage.py | [k882-upload-backoff-after-an-outage](k882-upload-backoff-after-an-outage.md) |
@@ -460,6 +461,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K922 | fixed | See its page | [k922-addition-of-a-postal-voter](k922-addition-of-a-postal-voter.md) |
 | K924, K925 | K925 is fixed; K924 is the cost of K810's fix (xfails) | test_forked_recoveries.py; tests/consensus/test_rollback.py | [k925-holder-without-a-consent](k925-holder-without-a-consent.md) |
 | K930 | open (xfail), no attempt | xfail test_order_of_casts.py::test_malicious_coordinator_counts_no_older_cast | [k930-malicious-order-of-casts](k930-malicious-order-of-casts.md) |
+| K940 to K949 | open (xfails): the originals of tests that the overload's fixes changed. K946 can lose ballots | See the review | [changed-tests-overload-0.7](../reviews/changed-tests-overload-0.7.md) |
 | L10 | two of its three texts are fixed | See its page | [l10-two-wrong-statuses](l10-two-wrong-statuses.md) |
 | L13 | fixed for a restart; open (xfail) for a gateway that stays down | test_held_deposits.py | [l13-held-deposits-in-memory](l13-held-deposits-in-memory.md) |
 | L18 | fixed | web/tests/unit/deposit.test.ts | [l18-reload-after-the-deal](l18-reload-after-the-deal.md) |

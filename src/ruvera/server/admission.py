@@ -25,6 +25,15 @@ _DECISIONS = {
 }
 
 
+def compute_session_limit(descriptor_limit: int, server_count: int) -> int:
+    """Return the sessions that leave descriptors below PUBLIC_DESCRIPTOR_SHARE for new clients.
+
+    The gateway must evict an open page before the listener refuses a cast or a reader.
+    """
+    peer_descriptor_count = 2 * server_count
+    return max(descriptor_limit - peer_descriptor_count, 0) // 2
+
+
 class AdmissionControl:
     """Decides which connections to the public port get a TLS handshake.
 

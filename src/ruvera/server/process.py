@@ -29,6 +29,7 @@ from ruvera.protocol.fragments import check_erasure_coding
 from ruvera.server.admission import (
     PUBLIC_DESCRIPTOR_SHARE,
     AdmissionControl,
+    compute_session_limit,
 )
 from ruvera.server.announcements import Announcements
 from ruvera.server.core_dumps import disable_core_dumps
@@ -166,6 +167,7 @@ async def start_components(
     transport.on_disconnect = node.context.replica.handle_disconnect
     transport.start(peer_socket, runtime.dispatch_frame)
     resources.callback(transport.close)
+    node.gateway.set_socket_limit(compute_session_limit(descriptor_limit, manifest.server_count))
     admission = AdmissionControl(
         runtime, node.gateway, descriptor_limit, runtime.worker_pool.get_queue_delay_s
     )

@@ -60,6 +60,7 @@ class CastScheduler:
         load: LoadControl,
     ) -> None:
         self.evicted_count = 0
+        self.socket_limit = inf
         self._context = context
         self._runtime = context.runtime
         self._placement = placement
@@ -96,7 +97,7 @@ class CastScheduler:
             return MIN_CONNECTION_RATE
         if len(self._queue) < max(len(self._admitted), MIN_LIMIT):
             return inf  # A new cast would soon be served, and so replaces an open page.
-        free_count = MAX_SESSION_COUNT - len(self._sessions)
+        free_count = self._get_session_limit() - len(self._sessions)
         return max(free_count / PEER_TIMEOUT_S, MIN_CONNECTION_RATE)
 
     def handle_cast(self, cast: Cast) -> None:
@@ -145,9 +146,9 @@ class CastScheduler:
             self.schedule_admissions()
 
     def enforce_session_limit(self) -> None:
-        """Evict the session with the lowest priority if there are over MAX_SESSION_COUNT."""
+        """Evict the session with the lowest priority if there are too many."""
         casts = self._casts.by_session
-        if len(self._idle) + len(casts) <= MAX_SESSION_COUNT:
+        if len(self._idle) + len(casts) <= self._get_session_limit():
             return
         # A casting device returns before its turn, and is then queued ahead of later casts.
         drain_s = self._queue.estimate_drain_s(self._runtime.get_monotonic_s())
@@ -167,6 +168,9 @@ class CastScheduler:
         """Return whether an outage has stalled the cluster of `cast` for MIN_CLUSTER_AGE_S."""
         stalled_s = min(self._availability.get_outage_s(), cast.hello.seated_ms / 1000)
         return stalled_s >= MIN_CLUSTER_AGE_S
+
+    def _get_session_limit(self) -> float:
+        return min(MAX_SESSION_COUNT, self.socket_limit)
 
     def _admits_cast(self, cast: Cast) -> bool:
         admitted_count = len(self._admitted)

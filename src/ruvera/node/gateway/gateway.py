@@ -151,6 +151,10 @@ class Gateway:
         """Return how many new device connections a second this gateway can afford."""
         return self._scheduler.get_max_connection_rate()
 
+    def set_socket_limit(self, socket_count: int) -> None:
+        """Keep at most `socket_count` casts and open pages."""
+        self._scheduler.socket_limit = socket_count
+
     def start(self) -> None:
         """Start the timers."""
         self._outbox.start()
