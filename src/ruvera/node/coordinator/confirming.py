@@ -56,6 +56,7 @@ class Confirming(RoundStage):
             holders,
             cluster_round.list_gateways(),
         )
+        cluster_round.fix_set(tuple(deals.headers[item - 1].voter_index for item in positions))
         self._replication.send_draft()
         # The proposals leave first, so that verification overlaps the members' round trip.
         context.runtime.call_later(FLUSH_DELAY_S, self._verify_draft)

@@ -225,12 +225,13 @@ class CollectingDeals(RoundStage):
 
     def _select_set(self, reserved_voters: tuple[int, ...]) -> tuple[int, ...] | None:
         """Return the positions of the reserved dealers with current keys and casts, if enough."""
+        fixed_voters = self.round.context.state.open_clusters[self.round.cluster_id].fixed_voters
         positions = tuple(
             position
             for voter, position in self._deals.positions.items()
             if position in self._deals.deals
-            and voter in reserved_voters
+            and voter in (fixed_voters or reserved_voters)
             and self._has_current_key(voter)
             and not self.round.is_cast_superseded(voter)
         )
-        return positions if len(positions) >= MIN_SET_SIZE else None
+        return positions if len(positions) >= max(MIN_SET_SIZE, len(fixed_voters)) else None

@@ -29,6 +29,9 @@ class Certifying(RoundStage):
         if replication.is_draft_replicated and replication.permits:
             self.round.enter_stage(Releasing(self.round, replication, self._confirmations))
         else:
+            draft = replication.verified_draft.draft
+            voters = tuple(draft.headers[item - 1].voter_index for item in draft.positions)
+            self.round.fix_set(voters)
             replication.retry_if_overdue()
 
 

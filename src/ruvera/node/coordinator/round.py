@@ -10,7 +10,7 @@ from ruvera.election.cluster import (
     compute_dissolve_digest,
     verify_member_signatures,
 )
-from ruvera.election.entries import ClusterAborted, SubtotalCommitted, encode_entry
+from ruvera.election.entries import ClusterAborted, ClusterSetFixed, SubtotalCommitted, encode_entry
 from ruvera.election.limits import MAX_CLUSTER_SIZE, compute_dissolve_quorum
 from ruvera.errors import VerificationError
 from ruvera.node.context import NodeContext
@@ -21,7 +21,7 @@ from ruvera.node.evidence.replication import EvidenceReplication
 from ruvera.node.live_clock import LiveClock
 from ruvera.node.lobby.messages import Ticket
 from ruvera.node.lobby.placement import Placement
-from ruvera.node.submission import RetryingSubmitter
+from ruvera.node.submission import RetryingSubmitter, sign_entry
 from ruvera.node.timing import PROBE_DELAY_S
 from ruvera.protocol.frames import ClusterReply, Dissolve, Progress
 
@@ -95,6 +95,7 @@ class Round:
         self.dissolve_signatures: dict[int, MemberSignature] = {}
         self.absent_voters: tuple[int, ...] = ()
         self.stage = RoundStage(self)
+        self._set_submitter = RetryingSubmitter(context)
         # Each member's join ID on each gateway. A route is never replaced, since any server could.
         self._routes = {item.voter_index: {item.gateway: item.join_id} for item in tickets}
         self._route_counts: Counter[int] = Counter()
@@ -112,6 +113,14 @@ class Round:
         self._silent_voters, self._handled_replies = set(), set()
         self._send_requests(self._routes)
         stage.advance()
+
+    def fix_set(self, voters: tuple[int, ...]) -> None:
+        """Submit `voters` as the cluster's only set, unless the ledger has one."""
+        context = self.context
+        cluster = context.state.open_clusters.get(self.cluster_id)
+        if cluster is not None and not cluster.fixed_voters:
+            entry = ClusterSetFixed(self.cluster_id, context.runtime.server_index, voters)
+            self._set_submitter.submit_if_due(encode_entry(sign_entry(context, entry)))
 
     def list_gateways(self) -> set[int]:
         """Return the servers that serve a member, or have claimed to."""

@@ -21,6 +21,8 @@ def sign_release_permit(context: NodeContext, cluster_id: bytes, data: bytes) ->
         return None
     if cluster.cluster_id != cluster_id or not is_set_releasable(context.state, cluster_id, draft):
         return None
+    if not context.state.open_clusters[cluster_id].fixed_voters:
+        return None
     return context.identity.signing_key.sign(compute_permit_digest(cluster_id, draft.positions))
 
 
@@ -29,4 +31,5 @@ def is_set_releasable(state: ElectionState, cluster_id: bytes, draft: Draft) -> 
     if (cluster := state.open_clusters.get(cluster_id)) is None:
         return False
     voters = (draft.headers[position - 1].voter_index for position in draft.positions)
-    return set(cluster.reserved_voters).issuperset(voters)
+    voters = tuple(voters)
+    return set(cluster.reserved_voters).issuperset(voters) and cluster.fixed_voters in ((), voters)

@@ -11,6 +11,7 @@ from ruvera.election.entries import (
     ClusterAborted,
     ClusterOpened,
     ClusterReassigned,
+    ClusterSetFixed,
     Entry,
     Subtotal,
     SubtotalCommitted,
@@ -110,7 +111,10 @@ class EvidenceStore:
         context.runtime.subscribe(EvidenceRequest, self._handle_request)
         context.machine.subscribe_openings(self._retry_deferred)
         context.machine.subscribe_subtotals(self._handle_subtotals)
-        context.machine.subscribe(self._handle_entry, ClusterAborted, ClusterReassigned)
+        context.machine.subscribe(
+            self._handle_entry, ClusterAborted, ClusterReassigned, ClusterSetFixed
+        )
+        self._awaiting_set: dict[bytes, tuple[int, StoreEvidence]] = {}
 
     def find_verified_draft(self, cluster_id: bytes, data: bytes) -> VerifiedDraft | None:
         """Return the draft `data` if this server has verified it for a coordinator of the cluster.
@@ -152,6 +156,8 @@ class EvidenceStore:
             self._waiting[sender, cluster_id] = deque(maxlen=MAX_WAITING_MESSAGE_COUNT)
             context.runtime.run_job(job, partial(self._handle_result, sender, message, draft))
             return
+        if not cluster.fixed_voters:
+            self._awaiting_set[cluster_id] = sender, message
         reply = self._build_reply(draft, message)
         writes = self._record_upload(sender, message, draft, upload)
         submitter = message.submitter if message.submitter in cluster.holders else None
@@ -251,6 +257,9 @@ class EvidenceStore:
             deposits = self._context.state.deposits
             if not deposits.is_set(entry.cluster_id) and deposits.paged_set is None:
                 self._end_cluster(entry.cluster_id, ())
+        elif isinstance(entry, ClusterSetFixed):
+            if waiting := self._awaiting_set.pop(entry.cluster_id, None):
+                self._context.runtime.call_later(0, partial(self._handle_deferred, *waiting))
         elif isinstance(entry, ClusterReassigned):
             self._retry_deferred([entry])
 
