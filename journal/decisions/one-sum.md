@@ -12,7 +12,7 @@ For every `n` from 10 to 50, `2q - n >= t`. The check is the device's, so no tak
 | Option | Assessment |
 | --- | --- |
 | A holder permits one set for each cluster | No fix: the coordinator asks another holder. |
-| The ledger fixes the set before the permits | Built as a prototype: cc262ec3, on the branch `trial-onesum-ledger-set`. The commit overlaps the confirmations, and still adds 70 to 100 ms and a third entry. It does not hold against more than `f` servers, who are the ones that can read the result. |
+| The ledger fixes the set before the permits | Built as a prototype: cc262ec3. The commit overlaps the confirmations, and still adds 70 to 100 ms and a third entry. It does not hold against more than `f` servers, who are the ones that can read the result. |
 | The opening reserves only dealers, and only that set is permitted | Not built. It has the same limit, and a whole commit follows the deals. |
 | Permits of a named committee | Not built. Tolerating two failures with `f` = 4 takes 7 signatures of 9. |
 | A dealer who is left out counts as exposed | The difference is still released. |
