@@ -78,6 +78,7 @@ The expected failure for a short grace therefore stays. In a real overload, a ma
 - **A device that is reset twice waits 2 to 6 s,** instead of at most 1 s.
 - **After an outage in which no server answered,** a device returns up to 87 s late, but within a third of the remaining grace and of its cast's time. A member who leaves meanwhile is lost.
   That includes a browser whose connections were refused. The Python device still polls those every 5 s.
+- **The remaining grace** is the least that the device's clock or a Welcome implies. By the clock alone, [slow devices were lost](../bugs/k870-slow-clock-and-retry-budget.md).
 - **Once the grace has ended by the device's clock,** the delay is 5 s again, since an outage may have paused the grace. That also holds in an extension that the device has not learned of.
 - **A browser that reaches few servers,** behind a firewall that refuses or resets the others, tries only about 15.
 

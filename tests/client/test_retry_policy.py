@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from itertools import pairwise
 from operator import itemgetter
 
 import pytest
@@ -9,9 +10,10 @@ import pytest
 from ruvera.client.retry_policy import RetryPolicy
 from ruvera.protocol import frames
 from ruvera.protocol.cast_clock import CAST_TIMEOUT_S
+from ruvera.serialization import encode
 from tests.client.mock_network import NEVER_S, MockConnection, MockNetwork
 from tests.page.vectors import VECTORS_PATH
-from tests.support.clusters import create_open_ledger
+from tests.support.clusters import create_open_ledger, create_welcome
 
 VECTORS = json.loads(VECTORS_PATH.with_name("retry_vectors.json").read_bytes())
 UNANSWERED = pytest.mark.parametrize(
@@ -110,6 +112,49 @@ def test_device_returns_within_a_third_of_the_remaining_grace(
     # The last delay began before the outage ended, at most by its own length.
     max_delay_s = max(remaining_s / 2, frames.MAX_BACKOFF_S)
     assert network.connections[-1].start_s - outage_s <= max_delay_s
+
+
+@UNANSWERED
+@pytest.mark.parametrize(
+    ("clock_offset_s", "clock_step_s", "stated_offsets_s"),
+    [
+        pytest.param(-300, 0, [0], id="slow clock"),
+        pytest.param(0, -300, [0], id="clock steps back"),
+        pytest.param(-300, 0, [0, -3600], id="second gateway lies"),
+        pytest.param(0, 0, [-3600], id="only gateway lies"),
+    ],
+)
+def test_k870_any_evidence_of_the_grace_end_limits_the_delay(
+    network, create_unanswered, clock_offset_s, clock_step_s, stated_offsets_s
+):
+    manifest, outage_s, remaining_s = network.ledger.manifest, 100, 10
+    reading_s = manifest.grace_s
+    grace_end_s = reading_s + outage_s + remaining_s
+    close_s = grace_end_s - manifest.grace_s
+    welcomes = [
+        create_welcome(network.ledger, time_until_close_ms=int(1000 * (close_s - offset_s)))
+        for offset_s in stated_offsets_s
+    ]
+
+    def get_wall_time_s():
+        step_s = clock_step_s if network.clock.now_s > 1 else 0
+        return manifest.closes_at_s - close_s + network.clock.now_s + clock_offset_s + step_s
+
+    async def cast_after_reading():
+        client = network.create_client(lambda _: create_unanswered())
+        client.device.wall_clock = get_wall_time_s
+        async with client:
+            for welcome in welcomes:
+                client.device.handle_frame(encode(welcome))
+            await asyncio.sleep(reading_s)
+            await client.cast(0)
+
+    network.run_coroutine(cast_after_reading())
+    starts_s = [item.start_s for item in network.connections if item.start_s >= reading_s]
+    assert starts_s[-1] > grace_end_s
+    for start_s, next_start_s in pairwise(starts_s):
+        max_delay_s = max((grace_end_s - start_s) / 3, frames.MAX_BACKOFF_S)
+        assert next_start_s - start_s <= max_delay_s + 0.01
 
 
 @UNANSWERED

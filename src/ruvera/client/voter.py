@@ -142,6 +142,7 @@ class VoterClient:
     async def open(self) -> None:
         """Start to connect and to prepare the ballot in the background, and return at once."""
         if not self._is_running():
+            self.device.timer_clock = asyncio.get_running_loop().time
             self._apply_step(self.device.open())
             self._start_task()
 
@@ -254,7 +255,7 @@ class VoterClient:
     def _get_remaining_s(self) -> float:
         """Return the time until the grace or the cast ends."""
         duration_s = self.device.get_cast_duration_s() if self.device.is_casting else 0.0
-        return min(self.device.get_time_until_grace_end_s(), CAST_TIMEOUT_S - duration_s)
+        return min(self.device.get_min_time_until_grace_end_s(), CAST_TIMEOUT_S - duration_s)
 
     async def _exchange_frames(
         self, link: GatewayLink, gateway: Gateway, idle_deadline_s: float

@@ -30,6 +30,24 @@ class CastClock:
         self._cast_started_s: float | None = None
         # When this process got the choice, by `wall_clock`. Unlike `cast_at_s`, it never moves.
         self._chosen_at_s = -inf
+        # The largest differences of a gateway's stated time from `wall_clock` and `timer_clock`.
+        self._wall_offset_s = self._timer_offset_s = -inf
+
+    def record_stated_time(self, time_s: float) -> None:
+        """Record a gateway's unproven Unix time. No statement retracts a later time."""
+        self._wall_offset_s = max(self._wall_offset_s, time_s - self.wall_clock())
+        if self.timer_clock is not None:
+            self._timer_offset_s = max(self._timer_offset_s, time_s - self.timer_clock())
+
+    def get_stated_lag_s(self) -> float:
+        """Return how far `wall_clock` is behind any stated time, or 0 within CLOCK_TOLERANCE_S.
+
+        The timer stops during a sleep, and the wall clock can step, so both age each statement.
+        """
+        lag_s = self._wall_offset_s
+        if self.timer_clock is not None:
+            lag_s = max(lag_s, self.timer_clock() + self._timer_offset_s - self.wall_clock())
+        return lag_s if lag_s > CLOCK_TOLERANCE_S else 0.0
 
     def start_cast(self, is_resumed: bool) -> None:
         """Start the deadline. A resumed cast keeps its own, unless that has nearly expired."""

@@ -191,12 +191,17 @@ class Device:
         """Return the time since the cast, across restarts, from 0 to CAST_TIMEOUT_S."""
         return self._clock.get_cast_duration_s()
 
-    def get_time_until_grace_end_s(self) -> float:
-        """Return how long a deposit can still be recorded, by this device's clock.
+    def get_time_until_grace_end_s(self, clock_lag_s: float = 0.0) -> float:
+        """Return how long a deposit can still be recorded, by this clock plus `clock_lag_s`.
 
         That clock may be slow and the gateway may lie, so the result is at most the grace.
         """
-        return self._manifest.grace_s - max(self.wall_clock() - self._tracker.closes_at_s, 0.0)
+        time_s = self.wall_clock() + clock_lag_s
+        return self._manifest.grace_s - max(time_s - self._tracker.closes_at_s, 0.0)
+
+    def get_min_time_until_grace_end_s(self) -> float:
+        """Return the least such time that this device's clock or any Welcome implies."""
+        return self.get_time_until_grace_end_s(self._clock.get_stated_lag_s())
 
     def get_proven_wait_s(self) -> float:
         """Return for how much longer a proven overload justifies a queue, which may be negative."""

@@ -89,6 +89,7 @@ class StatusTracker:
         """Return None if `welcome` has only set `status`, so that the device may join."""
         manifest, state = self._manifest, self._state
         closes_at_s = verify_welcome(manifest, state.voter_index, welcome)
+        self._clock.record_stated_time(closes_at_s - welcome.time_until_close_ms / 1000)
         if closes_at_s < self.closes_at_s and not self.is_casting:
             # A recovery can drop an extension, but a server can also omit it.
             if not self._claims.confirm_denial(closes_at_s, self.gateway_name):

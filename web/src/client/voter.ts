@@ -220,7 +220,7 @@ export class VoterClient {
   #getRemainingMs(): number {
     const { device } = this;
     const durationMs = device.isActive ? device.getCastDurationMs() : 0;
-    return Math.min(device.getTimeUntilGraceEndMs(), CAST_TIMEOUT_MS - durationMs);
+    return Math.min(device.getMinTimeUntilGraceEndMs(), CAST_TIMEOUT_MS - durationMs);
   }
 
   #stopRun(): void {

@@ -10,6 +10,30 @@ export const RECENT_RECEIPT_MS = 15_000;
 const CLOCK_TOLERANCE_MS = 5000;
 const MIN_CLOCK_STEP_MS = 1000;
 
+/** The gateways' unproven times. Unlike a CastClock, they outlast the load of a stored state. */
+export class StatedClock {
+  /** The largest differences of a stated time from `Date.now` and `performance.now`. */
+  #wallOffsetMs = -Infinity;
+  #timerOffsetMs = -Infinity;
+
+  /** Records a gateway's Unix time. No statement retracts a later time. */
+  recordTime(timeMs: number): void {
+    this.#wallOffsetMs = Math.max(this.#wallOffsetMs, timeMs - Date.now());
+    this.#timerOffsetMs = Math.max(this.#timerOffsetMs, timeMs - performance.now());
+  }
+
+  /**
+   * Returns how far `Date.now` is behind any stated time, or 0 within CLOCK_TOLERANCE_MS.
+   *
+   * The timer stops during a sleep, and the wall clock can step, so both age each statement.
+   */
+  getLagMs(): number {
+    const timerLagMs = performance.now() + this.#timerOffsetMs - Date.now();
+    const lagMs = Math.max(this.#wallOffsetMs, timerLagMs);
+    return lagMs > CLOCK_TOLERANCE_MS ? lagMs : 0;
+  }
+}
+
 /** Updates the times in `state`, which the caller persists. */
 export class CastClock {
   #castStartedMs: number;

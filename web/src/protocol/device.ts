@@ -190,12 +190,18 @@ export class Device {
   }
 
   /**
-   * Returns how long a deposit can still be recorded, by this device's clock.
+   * Returns how long a deposit can still be recorded, by this clock plus `clockLagMs`.
    *
    * That clock may be slow and the gateway may lie, so the result is at most the grace.
    */
-  getTimeUntilGraceEndMs(): number {
-    return 1000 * this.manifest.graceS - Math.max(Date.now() - 1000 * this.#tracker.closesAtS, 0);
+  getTimeUntilGraceEndMs(clockLagMs = 0): number {
+    const timeMs = Date.now() + clockLagMs;
+    return 1000 * this.manifest.graceS - Math.max(timeMs - 1000 * this.#tracker.closesAtS, 0);
+  }
+
+  /** Returns the least such time that this device's clock or any Welcome implies. */
+  getMinTimeUntilGraceEndMs(): number {
+    return this.getTimeUntilGraceEndMs(this.#tracker.statedClock.getLagMs());
   }
 
   /** Returns for how much longer a proven overload justifies a queue, which may be negative. */

@@ -13,7 +13,7 @@ import {
   verifyElectionKey,
   verifyVoterReceipt,
 } from "../election/receipt.ts";
-import { CastClock, isRecent } from "./cast-clock.ts";
+import { CastClock, isRecent, StatedClock } from "./cast-clock.ts";
 import { ElectionContext } from "./context.ts";
 import type { Depositor } from "./depositor.ts";
 import {
@@ -43,6 +43,7 @@ export class StatusTracker {
   /** The device replaces these two when it loads a stored state. */
   state: DeviceState;
   clock: CastClock;
+  readonly statedClock = new StatedClock();
   /** The choice, which is never stored, and is erased when the cast ends. */
   slotValues: number[] | null = null;
   closesAtS: number;
@@ -79,6 +80,7 @@ export class StatusTracker {
     const { manifest, credential } = this;
     const { period, voterKey, receipt, openingEntry } = welcome;
     const closesAtS = await verifyWelcome(manifest, credential.voterIndex, welcome);
+    this.statedClock.recordTime(1000 * closesAtS - welcome.timeUntilCloseMs);
     if (closesAtS < this.closesAtS && !this.isActive) {
       // A recovery can drop an extension, but a server can also omit it.
       if (!this.claims.confirmDenial(closesAtS, this.gatewayName)) return { retryAfterMs: 0 };

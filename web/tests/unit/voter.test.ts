@@ -18,6 +18,7 @@ import { Device } from "../../src/protocol/device.ts";
 import { credential, election, getDeviceVector, manifest, vectors } from "../support/vectors.ts";
 
 const WELCOME = getDeviceVector("welcome").frame;
+const TIME_UNTIL_CLOSE_INDEX = 3;
 const VOTER_KEY_INDEX = 4;
 const OPENING_ENTRY_INDEX = 8;
 const RECEIPT_INDEX = 10;
@@ -384,6 +385,35 @@ test.each([
 ])("another browser returns %s although the servers refuse readers", (_, remainingS, maxDelayMs) =>
   castThroughOutage(remainingS, maxDelayMs),
 );
+
+test.each([
+  ["a slow clock", -300_000, 0, [0]],
+  ["a clock that steps back", 0, -300_000, [0]],
+  ["a second gateway that lies", -300_000, 0, [0, -3_600_000]],
+  ["an only gateway that lies", 0, 0, [-3_600_000]],
+])("K870: the grace limits each delay despite %s", async (_, offsetMs, stepMs, statedOffsetsMs) => {
+  vi.spyOn(Math, "random").mockReturnValue(0.5);
+  vi.stubGlobal("navigator", { userAgent: "AppleWebKit/537.36 Chrome/140.0", onLine: true });
+  const [untilCloseMs, remainingMs] = [10_000, 110_000];
+  vi.setSystemTime(1000 * manifest.closesAtS - untilCloseMs + offsetMs);
+  isReachable = () => false;
+  await loadClient();
+  for (const statedOffsetMs of statedOffsetsMs) {
+    const welcome = decode(WELCOME) as unknown[];
+    welcome[TIME_UNTIL_CLOSE_INDEX] = untilCloseMs - statedOffsetMs;
+    await client.device.handleFrame(encode(welcome));
+  }
+  vi.setSystemTime(Date.now() + stepMs);
+  await vi.advanceTimersByTimeAsync(untilCloseMs + 1000 * manifest.graceS - remainingMs);
+  const graceEndMs = Date.now() + remainingMs;
+  sockets = [];
+  await waitForResult(client.cast([[1]], options), 1000);
+  expect(getItem(sockets, sockets.length - 1).startMs).toBeGreaterThan(graceEndMs);
+  for (const [index, { startMs }] of sockets.slice(0, -1).entries()) {
+    const maxDelayMs = Math.max((graceEndMs - startMs) / 3, MAX_BACKOFF_MS);
+    expect(getItem(sockets, index + 1).startMs - startMs).toBeLessThanOrEqual(maxDelayMs + 10);
+  }
+});
 
 test.fails("K940: another browser returns within 5 s of an outage before the close", async () => {
   vi.spyOn(Math, "random").mockReturnValue(0.5);
