@@ -10,6 +10,7 @@ A false statement can therefore only shorten a delay, to 5 s, and cannot retract
 The queue's timeout is unchanged.
 
 **Tests.** The K870 cases of `tests/client/test_retry_policy.py` and `web/tests/unit/voter.test.ts`. A slow clock, a step back and a second gateway's lie each fail without the fix.
+The tester's script, with a grace of 130 s of which 20 s were left, lost 22 of 50 slow devices before the fix and none with it, in one run each.
 
 **Cost.** A gateway that states a late time makes its devices retry every 5 s, as before the budget, until they restart.
 

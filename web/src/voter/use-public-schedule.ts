@@ -55,10 +55,11 @@ export function usePublicSchedule(
   const isCloseReported = status?.period === "grace" || status?.period === "closed";
   const isRestorable = status !== undefined && isExtensionRestorable(status);
   const isOutdated = isCloseReported && (isRestorable || !isStatusCurrent(status));
+  const isAnswerOverdue = state.view.kind === "ballot" || state.view.kind === "casting";
   const isCloseUnconfirmed =
     isRestorable ||
     // No gateway has answered, so the time is still that of the manifest.
-    (state.view.kind === "ballot" && state.schedule.period === null) ||
+    (state.schedule.period === null && (isAnswerOverdue || failure !== undefined)) ||
     (isOutdated &&
       Math.max(status.closes_at_s, status.election_time_s) >= state.schedule.closesAtS);
   useEffect(() => {

@@ -176,6 +176,24 @@ test("K842: a link opened in an outage shows no superseded closing time", async 
     .toMatch(new RegExp(`Closing time: .*${time}|cannot be confirmed`));
 });
 
+test("K842: no screen states a closing time while no server is reachable", async () => {
+  await election.callController("replace_frames", { welcome: null });
+  onTestFinished(() => election.callController("replace_frames", {}));
+  const [page, codePage] = await Promise.all([openDevice(browser), openDevice(browser)]);
+  for (const item of [page, codePage]) await item.route("**/v1/**", (route) => route.abort());
+  const { link } = election.allocateVoter();
+  await codePage.goto(link.replace(/#.*/, ""));
+  await codePage.getByLabel("Voting code").waitFor();
+  await reviewChoice(page, link, 1);
+  await clickButton(page, "Cast my ballot");
+  await page.locator("[aria-current=step]").waitFor();
+  for (const item of [page, codePage]) {
+    await item.locator(".context", { hasText: "cannot be confirmed" }).waitFor();
+    expect(await item.locator("main").innerText()).not.toContain("Closing time");
+  }
+  await page.close();
+});
+
 test("K749: a cancellation reaches a receipt, the code screen and the final files", async () => {
   const [page, codePage] = await Promise.all([openDevice(browser), openDevice(browser)]);
   const site = await election.publishSite();
