@@ -29,7 +29,7 @@ class ExclusiveRequests:
         """Return whether this lobby awaits the deposit of `voter_index`."""
         return voter_index in self._expiry_times_s
 
-    def request_if_needed(self, ticket: Ticket, is_slow: bool) -> bool:
+    def request_if_needed(self, ticket: Ticket, is_slow: bool, waiting_count: int = 0) -> bool:
         """Request a deposit for the new, verified `ticket`, and return whether it did."""
         runtime = self._context.runtime
         # The device of an older cast has deposited by its timer, or is about to.
@@ -41,6 +41,9 @@ class ExclusiveRequests:
             SLOW_DEVICE_EXTRA_COUNT if is_slow else MIN_SET_SIZE * self._history.is_set_due()
         )
         missing_count = RESERVE_SIZE - self._context.count_usable_reserve()
+        if missing_count > 0 and waiting_count >= 2 * RESERVE_SIZE:
+            # Every roster waits for the whole reserve, so it must not depend on one device.
+            extra_count = max(extra_count, RESERVE_SIZE - MIN_SET_SIZE)
         if len(self._expiry_times_s) >= missing_count + extra_count:
             return False
         response_time_s = min(ticket.response_time_ms / 1000, timing.DEVICE_TIMEOUT_S)

@@ -165,7 +165,9 @@ class Lobby:
             if self._list_unavailable_voters([voter]):
                 return
             may_request = self._is_root() and self._is_open()
-            if may_request and self._requests.request_if_needed(ticket, self._is_slow(ticket)):
+            if may_request and self._requests.request_if_needed(
+                ticket, self._is_slow(ticket), len(self._waiting)
+            ):
                 return
             item = _WaitingTicket(ticket, joined_s, now_s, now_s + timing.TICKET_LIFETIME_S)
             self._waiting[voter] = item
