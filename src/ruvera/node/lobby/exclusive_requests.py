@@ -29,7 +29,7 @@ class ExclusiveRequests:
         """Return whether this lobby awaits the deposit of `voter_index`."""
         return voter_index in self._expiry_times_s
 
-    def request_if_needed(self, ticket: Ticket, is_slow: bool, waiting_count: int = 0) -> bool:
+    def request_if_needed(self, ticket: Ticket, is_slow: bool, waiting_count: int) -> bool:
         """Request a deposit for the new, verified `ticket`, and return whether it did."""
         runtime = self._context.runtime
         # The device of an older cast has deposited by its timer, or is about to.

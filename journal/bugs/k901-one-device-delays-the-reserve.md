@@ -1,0 +1,12 @@
+# K901: one silent device delayed the reserve, and with it every cluster
+
+A model found it in a comparison of 200 processes at 20,000 casts a minute. One of three runs collapsed from its first second: p50 13.6 s and p99 40.6 s, with an exact count. It was never released.
+
+**Cause.** The root lobby requested exactly twelve exclusive deposits, and rosters now wait for all twelve; 0.6.0 needed ten. If one of those devices vanished, no cluster opened until its request timed out.
+By then about 700 casts had reached their timer, and deposited exclusively.
+
+**Fix.** While 24 or more tickets wait for the reserve, the root requests two more. In virtual time, the first cluster then opens after 1 s instead of 2.5, and 13 members deposit instead of 268.
+
+**Test.** `tests/simulation/test_opening_rush.py`.
+
+**Cost.** Up to two more members of a rush wait for a set. Three silent devices among the first fourteen still cause the delay.
