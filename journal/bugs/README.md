@@ -357,7 +357,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K571 | fixed before any release: a deposit that crossed a redirect or an exclusion was dropped | test_late_deposits.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K572 | fixed before any release: in light traffic, a slow device's proof took over 3 s | test_slow_depositors.py | [starved-hosts](../decisions/starved-hosts.md) |
 | K573 | open (xfail; three attempts failed) | xfail test_deposit_backlog.py::test_loaded_gateways_record_few_fallbacks_of_voters_whom_peers_count[0.65] | [k573-recorded-fallbacks](k573-recorded-fallbacks.md) |
-| K600 | the collapse is fixed; open (xfail): a short grace moves queued devices | test_busy_gateway.py; xfail test_gateway_scenarios.py::test_queued_devices_keep_their_gateways_long_before_the_close[30] | [k600-overload-collapse](k600-overload-collapse.md), [k600-unbounded-retries](k600-unbounded-retries.md) |
+| K600 | the collapse is fixed; open (xfails): a short grace moves queued devices, and the goodput of slow servers dips | test_busy_gateway.py; xfail test_gateway_scenarios.py::test_queued_devices_keep_their_gateways_long_before_the_close[30] | [k600-overload-collapse](k600-overload-collapse.md), [k600-unbounded-retries](k600-unbounded-retries.md) |
 | K611 | fixed before any release: servers proved a reserve whose shares were lost | test_fallback_requests.py | [fallbacks-without-a-reserve](../decisions/fallbacks-without-a-reserve.md#a-proof-for-each-join) |
 | K612 | fixed, in the monitor: the stay after a resumption omitted the device's backoff | test_excuses.py::test_dropped_depositor_must_be_counted_after_one_stay_with_a_live_quorum | [k534-entries-without-shares](k534-entries-without-shares.md) |
 | K620 | fixed | test_overload_onset.py | [k620-late-deposit-requests](k620-late-deposit-requests.md) |
@@ -451,6 +451,7 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K850, K851 | open (xfails) | See its page | [k850-shifted-seeds](k850-shifted-seeds.md) |
 | K860 | open (xfail; three attempts) | xfail tests/end_to_end/test_benchmarks.py::test_goodput_returns_after_a_lost_quorum_during_an_overload | [k860-lost-quorum-in-an-overload](k860-lost-quorum-in-an-overload.md) |
 | K861 | fixed | tests/server/test_descriptor_limit.py | [k861-open-pages-take-all-descriptors](k861-open-pages-take-all-descriptors.md) |
+| K870 | fixed before any release, except for a device that has had no Welcome | See its page | [k870-slow-clock-and-retry-budget](k870-slow-clock-and-retry-budget.md) |
 | K880 | partly fixed (xfail) | test_sets_in_overload.py | [k880-no-set-in-an-overload](k880-no-set-in-an-overload.md) |
 | K881 | fixed before any release | See its page | [k881-deposit-before-the-opening](k881-deposit-before-the-opening.md) |
 | K882 | fixed | test_upload_after_outage.py | [k882-upload-backoff-after-an-outage](k882-upload-backoff-after-an-outage.md) |
