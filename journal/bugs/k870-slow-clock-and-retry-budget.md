@@ -15,5 +15,5 @@ The tester's script, with a grace of 130 s of which 20 s were left, lost 22 of 5
 **Cost.** A gateway that states a late time makes its devices retry every 5 s, as before the budget, until they restart.
 
 **What remains.** A device without a Welcome since its start has only its clock, since the stated time is not stored.
-If that clock is slow, and the device starts or reloads during an outage late in the grace, it can still return too late. No test covers that case.
+If that clock is slow, and the device starts or reloads during an outage late in the grace, it can still return too late. That case is a strict expected failure.
 A delay of 5 s for every device without a Welcome would remove the budget from the devices that an overload resets.

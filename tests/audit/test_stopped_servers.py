@@ -31,7 +31,7 @@ from ruvera.protocol.fragments import ErasureCode
 from ruvera.server.storage import BlockingStorage
 from tests.compatibility.fixtures import read_json_lines, run_command
 from tests.support.branch_choice import expect_needed_root, parse_branches
-from tests.support.ledgers import sign_checkpoint
+from tests.support.ledgers import LedgerBuilder, sign_checkpoint
 
 EXPORT = "export --election election --output exported --data"
 OTHER_ENTRY = (encode_entry(TermStarted(7, 2)), encode_verdict(Verdict()))
@@ -290,11 +290,14 @@ def test_record_that_lacks_a_later_rollback_report_exits_with_3(ledger, write_di
     """K923. The mirror has the same close, but stopped before the report."""
     write_directory("mirror", ledger.log, len(ledger.log))
     lost_checkpoint = sign_checkpoint(ledger.election, 1, 17, bytes(32))
-    ledger.append_entry(RollbackReported(*astuple(lost_checkpoint)))
-    assert ledger.state.rollbacks
-    size, get_root = ledger.tree.size, ledger.tree.get_root
+    longer = LedgerBuilder(ledger.election)  # Other tests share `ledger`.
+    for payload, verdict in ledger.log:
+        longer.append_payload(payload, verdict)
+    longer.append_entry(RollbackReported(*astuple(lost_checkpoint)))
+    assert longer.state.rollbacks
+    size, get_root = longer.tree.size, longer.tree.get_root
     checkpoint = sign_checkpoint(ledger.election, 7, size, get_root(size))
-    closed_root = b64encode(find_closed_root(ledger.state, size, get_root)).decode()
+    closed_root = b64encode(find_closed_root(longer.state, size, get_root)).decode()
     document = json.loads(encode_json_document(checkpoint)) | {"closed_root": closed_root}
     Path(f"checkpoint-{ledger.manifest.digest.hex()[:16]}.json").write_text(json.dumps(document))
     for command in (f"{EXPORT} mirror", "verify exported"):

@@ -122,6 +122,13 @@ def test_device_returns_within_a_third_of_the_remaining_grace(
         pytest.param(0, -300, [0], id="clock steps back"),
         pytest.param(-300, 0, [0, -3600], id="second gateway lies"),
         pytest.param(0, 0, [-3600], id="only gateway lies"),
+        pytest.param(
+            -300,
+            0,
+            [],
+            id="slow clock without a Welcome",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K870"),
+        ),
     ],
 )
 def test_k870_any_evidence_of_the_grace_end_limits_the_delay(
