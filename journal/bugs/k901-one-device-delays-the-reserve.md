@@ -10,3 +10,4 @@ By then about 700 casts had reached their timer, and deposited exclusively.
 **Test.** `tests/simulation/test_opening_rush.py`.
 
 **Cost.** Up to two more members of a rush wait for a set. Three silent devices among the first fourteen still cause the delay.
+`test_gateway_admits_few_casts_until_the_reserve_exists` therefore expects 14 deposits and 98 receipts instead of 12 and 100.

@@ -134,8 +134,9 @@ def test_gateway_admits_few_casts_until_the_reserve_exists(standing_election):
     gateways = [node.gateway for node in election.list_honest_nodes()]
     assert max(len(x._casts.admitted) for x in gateways) == MAX_ADMITTED_WITHOUT_RESERVE
     election.world.run_for(4)
-    assert election.get_state().deposits.pending.exclusive_count == RESERVE_SIZE
-    assert sum(device.has_receipt for device in devices) == 100
+    # A rush gets two spare requests (K901).
+    assert election.get_state().deposits.pending.exclusive_count == RESERVE_SIZE + 2
+    assert sum(device.has_receipt for device in devices) == 98
 
 
 def test_overdue_device_without_a_certificate_gets_a_request_at_once(standing_election):
