@@ -224,3 +224,64 @@ The goodput collapsed when the gateways neared their 5,000 sessions. We did not 
 
 **The sixth question.** With a retry budget, busy gateways that keep their sessions, and deposits by the device's timer, do 200 machines keep their goodput for five minutes at 500,000 a minute, also while a region is cut off, and reach an exact count?
 The changes are first compared on one machine of 32 cores, where each server has a share of a core. Only 200 separate machines have the packets' cost and the real capacity.
+
+## With a retry budget and held deposits
+
+Runs R and S were at 600a6cfe, once each, on a seventh set of machines. Their median loop of 76 to 82 ms is that of runs I to L, and a sixth faster than runs N to Q. Each region had a trustee with four cores, and the grace was the default.
+`amend extend` moved the close by a second every 55 s. [The single-machine runs](overload-on-real-processes.md) came first, and then 12 servers at 60,000 a minute, whose count was exact.
+
+| Run | Trace | Fault | Count |
+| --- | --- | --- | --- |
+| R, 51 device hosts | `40000:30 150000:15 300000:15 500000:300`, seed 92002 | The largest region is cut off from the others at 264 s for 25 s; devices still reach it | **No result:** stopped with 2,460,554 stored and 155,415 waiting |
+| S, 50 | `40000:90 150000:105 270000:25 330000:35 390000:35 450000:35 510000:35`, seed 92003 | The largest region is killed at 130 s for 25 s | Exact, 1,406,800 |
+
+One device host of run R was saturated and fell minutes behind, so run S omits it. In run S no host was over 0.1 s late at p99, and every connected member was counted. One of them was told to vote again.
+
+| Run S, casts a minute | 39,000 | 135,000 | 329,000 | 389,000 | 439,000 | 504,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds measured | 77 | 27 | 32 | 32 | 32 | 32 |
+| Receipts a minute (limit 1,200,000) | 39,200 | 133,900 | 317,900 | 371,400 | 401,200 | 441,000 |
+| **Typical cast, s** (limit 0.42) | **1.13** | 1.37 | 1.93 | 2.29 | 4.00 | 10.6 |
+| 90%, s | 1.48 | 2.10 | 2.58 | 3.31 | 6.62 | 13.9 |
+| **Slowest 1%, s** | **1.95** | 2.79 | 3.54 | 4.45 | 8.70 | 16.2 |
+| Slowest 0.1%; last, s | 13.5; 26 | 6.1; 35 | 7.0; 31 | 6.8; 25 | 10.6; 32 | 18.1; no receipt |
+| A typical cast waits for a roster, ms | 170 | 237 | 465 | 562 | 968 | 7,747 |
+| for all deals and the reservation's commit | 387 | 457 | 560 | 654 | 1,175 | 1,054 |
+| for all confirmations | 156 | 168 | 193 | 229 | 347 | 344 |
+| for all releases, the evidence and the commit | 412 | 502 | 707 | 839 | 1,496 | 1,459 |
+| The least busy 90% of servers: computing, with system calls | 9% | 21% | 40% | 45% | 49% | 49% |
+| network | 10% | 14% | 19% | 21% | 23% | 23% |
+| disk | 0% | 0% | 0% | 0% | 0% | 0% |
+| waiting for their hosts | 0% | 1% | 2% | 4% | 7% | 6% |
+| waiting for devices and other servers | 82% | 64% | 38% | 29% | 20% | 21% |
+| Idle: the busiest 10%; the leader | 59%; 34% | 37%; 36% | 15%; 27% | 11%; 22% | 4%; 11% | 6%; 19% |
+| CPU for a ballot in the servers + outside them, ms | 31 + 32 | 20 + 13 | 15.5 + 7.6 | 14.9 + 7.1 | 14.8 + 7.1 | 13.3 + 6.5 |
+| Why the slowest 1% were last | Repeated cluster 53% | Repeated cluster 72% | Repeated cluster 60% | Repeated cluster 58% | A further connection 78% | A further connection 82% |
+
+| Phase of run S | Half of the servers, s | 90% | Last | Why the last was last |
+| --- | --- | --- | --- | --- |
+| Start-up | 3.3 | 5.2 | 23.8 | A slower machine: 126 ms for the loop |
+| Key generation, from the first start | 29.6 | 29.6 | 38.9 | The same machine |
+| Close and decryption, from the manifest's end of the grace | 12.8 | 12.9 | 13.0 | All wait for the same entries; 6 s are the extensions |
+
+| Run S, about 150,000 casts a minute | Before | In the 3 s before the region's kill | In the 8 s after | Until its restart | While it catches up |
+| --- | --- | --- | --- | --- | --- |
+| p50; p99, s (target 5) | 1.37; 2.79 | 1.82; 4.52 | 1.97; 3.58 | 1.71; 2.97 | 1.63; 2.91 |
+
+| Run R, seconds; 500,000 a minute from 60 to 360 | 60 to 120 | 120 to 270 | 270 to 300 | 300 to 330 | 330 to 360 | 360 to 480 | 480 to 510 | 510 to 630 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Stored a minute, in each 30 s | 404,000; 422,000 | 344,000 to 370,000 | 131,000 | 267,000 | 358,000 | 246,000 to 288,000 | 140,000 | 35,000 to 5,000 |
+| Queued devices at the end | 88,000 | 387,000 | 549,000 | 666,000 | 765,000 | 244,000 | 141,000 | 66,000 |
+| The median server is idle | 14% | 13% | 2% | 14% | 17% | 31% | 28% | 0 to 3% |
+| Median of those casts, s | 5; 12 | 24 to 99 | 119 | 136 | 239 | | | |
+
+`ruvera status` took at most 8.4 s under that load, 25 s during the cut and 48 s in the collapse. `amend extend` took 15 to 21 s, and 50 s during the cut. A server had at most 1.4 GB of memory, mapped files included.
+
+### What stands in the way
+
+- **The goodput holds while the load lasts:** at least 88% of the capacity, except around the cut, where run P fell to half within two minutes. The leader stayed through the cut, and the rate was back 40 s after it.
+- **The drain after the close does not.** The leader saturates, and half of the grace brings a collapse ([K910](../bugs/k910-collapse-in-the-grace.md)). The trustees are then too slow for the deposits that it leaves ([K911](../bugs/k911-slow-sets-after-the-grace.md)).
+- **The capacity is about 390,000 a minute at a p99 of 5 s, a third of the limit.** Run L had 400,000 on such machines, so the changes gained nothing there. A ballot takes 22 ms of the 24 that 500,000 a minute would leave, and a third of that is outside the processes.
+  The busiest tenth, whose loop takes 92 to 100 ms and who lose 13 to 15% to their hosts, saturates first.
+- **The leader is close behind again:** 22% idle at the capacity, against 49% in run L. It is only 34% idle at 39,000 a minute, against 60% in run K. We did not separate its machine from the code.
+- **At 39,000 a minute, p99 is 1.95 s and p99.9 is 13.5 s.** Half of the slowest 1% repeated their cluster. A fifth of them had deposited, and a set opened only every 10 s or so.
