@@ -186,6 +186,8 @@ Models wrote every review here; none is an expert audit.
 - [Three missed latency targets: levers and floors](measurements/latency-floors.md)
 - [The lobby's remaining targets](measurements/lobby-targets.md)
 - [Figures on one machine](measurements/one-machine-figures.md)
+- [Overload on real processes](measurements/overload-on-real-processes.md)
+- [0.6.0 against its bug fixes, on one machine](measurements/one-machine-0.7.md)
 - [Real power loss](measurements/power-loss.md)
 - [The final measurements of release 0.6.0](measurements/release-0.6.md)
 - [A server's costs for each round, idle second and connection](measurements/server-fixed-costs.md)

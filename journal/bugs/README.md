@@ -458,6 +458,8 @@ The bugs' own pages name the tests of their time. [The old lobby's list](../revi
 | K890 | fixed | test_held_deposits.py | [k890-backlog-report-not-withdrawn](k890-backlog-report-not-withdrawn.md) |
 | K900 | fixed before any release | tests/consensus/test_recent_commits.py | [k900-renewals-and-barriers](k900-renewals-and-barriers.md) |
 | K901 | fixed before any release | test_opening_rush.py | [k901-one-device-delays-the-reserve](k901-one-device-delays-the-reserve.md) |
+| K910 | open, no attempt | None | [k910-collapse-in-the-grace](k910-collapse-in-the-grace.md) |
+| K911 | open, no attempt | None | [k911-slow-sets-after-the-grace](k911-slow-sets-after-the-grace.md) |
 | K920 | open (xfail), no attempt | xfail test_forked_recoveries.py::test_cold_start_on_recovered_snapshots_is_reported_by_a_later_branch | [k920-cold-start-hides-a-later-branch](k920-cold-start-hides-a-later-branch.md) |
 | K921 | fixed | See its page | [k921-branch-listed-without-its-last-ballots](k921-branch-listed-without-its-last-ballots.md) |
 | K922 | fixed | See its page | [k922-addition-of-a-postal-voter](k922-addition-of-a-postal-voter.md) |
