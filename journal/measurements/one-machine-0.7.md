@@ -5,7 +5,7 @@ Each comparison ran on a fresh 32-core AMD EPYC virtual machine, alternately, th
 
 ## The documented commands
 
-[Performance](../../docs/performance.md#one-machine) has them. In all 18 runs P1 to P8 held, and every connected honest device had a receipt.
+[Performance](../../docs/performance.md#one-machine) has them. In these 18 runs P1 to P8 held, and every connected honest device had a receipt.
 
 | Servers | Commit | p50, s | p99, s | p99.9, s | CPU for a ballot, ms | Wait, s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -39,6 +39,15 @@ Whether that device is among the first twelve depends on the trace and on the or
 | 0.6.0 | 20 | 35 | 20 |
 | Without the fix | 0 | 0 | 268 |
 | Two spare requests once 24 tickets wait | 20 | 36 | 13 |
+
+The first 8 s of the trace above then ran on 200 processes, with a close at 12 s and a grace of 5 s. P1 to P8 held in all six runs.
+
+| Commit | p50, s | p99, s | CPU, ms | Ballots in sets | Wait, s |
+| --- | --- | --- | --- | --- | --- |
+| 977f5c52, without the fix | 5.6; 5.0; 6.2 | 24.5; 11.2; 24.6 | 110; 106; 139 | 4.4 to 5.2% | 55; 18; 7 |
+| bb88baca, with it | 1.15; 1.18; 1.12 | 2.48; 2.66; 2.31 | 71; 69; 65 | 0.7% | 15; 15; 2 |
+
+Three silent devices among the first fourteen would still cause the stall, as three of twelve did in 0.6.0.
 
 **Wrong guesses.**
 
