@@ -54,7 +54,7 @@ The settled ones are in [leads-clients](reviews/leads-clients.md), [leads-ledger
 | Deposits | After the grace, no device's last copy can be restored. A scan can read the disk once for each unfound deposit, without a limit. Just after a cold start, `f + 1` servers may call a sound deposit missing. A slow holder may charge its quota for counted voters. |
 | Servers | An erasure writes its whole WAL on the event loop. A contained VerificationError in `Deadlines` would strand that tick's other casts. A Hello that names a set keeps an admission. `StoreSetEvidence` and `DepositCopyRequest` are not routed around broken links. |
 | Devices | A dealt device with a failed write reconnects every 3 s. Ten voters, one with a damaged state, may count nobody. An open receipt may still say "will be counted" after a recovery drops it. |
-| Overload | Two busy gateways of different regions that are cut off together keep their devices for 6 to 10 s. Once in five runs, a page with a fast clock that cast before the opening, during a pause, was counted after it instead of refused. `benchmarks.overload` has no smoke test. |
+| Overload | Two busy gateways of different regions that are cut off together keep their devices for 6 to 10 s. Once in five runs, a page with a fast clock that cast before the opening, during a pause, was counted after it instead of refused. `benchmarks.overload` has no smoke test. Six instrumented runs reported P6, three of them on 0.6.0, [probably through their script](measurements/one-machine-0.7.md). A ballot on 200 processes takes 3 to 6% more CPU time than in 0.6.0, untraced. |
 | Recoveries | A data directory whose entries all follow its last stored checkpoint may be overwritten without a choice. Reconnecting devices may keep a mirror out for 15 s. Cut-off servers can omit a late rollback report from an export, or deny a cancellation. A stranger might displace a mirror's offer ([mirror-wait](reviews/mirror-wait.md)). |
 | The officer | After a recovery drops a reissue with `--email`, a second copy can mail the replaced address. `amend list --codes` does not name a lost batch's members. A template with a valid but wrong language tag is silently unused. An election that is cancelled for a forged subtotal gets no certificate. |
 | Deployment | `start.yml` does not create a lost disk's directory, and replaces `roll.bin` unverified. A blocked standard output stops a trustee's `status.json`. |

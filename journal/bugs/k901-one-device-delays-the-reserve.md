@@ -5,7 +5,7 @@ A model found it in a comparison of 200 processes at 20,000 casts a minute. One 
 **Cause.** The root lobby requested exactly twelve exclusive deposits, and rosters now wait for all twelve; 0.6.0 needed ten. If one of those devices vanished, no cluster opened until its request timed out.
 By then about 700 casts had reached their timer, and deposited exclusively.
 
-**Fix.** While 24 or more tickets wait for the reserve, the root requests two more. In virtual time, the first cluster then opens after 1 s instead of 2.5, and 13 members deposit instead of 268.
+**Fix.** While 24 or more tickets wait for the reserve, the root requests two more. In virtual time, the first cluster then opens after 1 s instead of 2.5, and 13 members deposit instead of 268. On 200 processes, three alternating runs had a p50 of 1.1 to 1.2 s instead of 5.0 to 6.2.
 
 **Test.** `tests/simulation/test_opening_rush.py`.
 

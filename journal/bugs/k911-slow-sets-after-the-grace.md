@@ -6,3 +6,5 @@ Each trustee used one whole core of its four, and checked about 100 deposits a s
 The checks alone needed another 20 minutes, and the sets hours at that last rate. We stopped the run, so it has no result. In an [earlier run](../measurements/where-the-time-goes.md#the-first-table), 42,000 deposits had taken 101 s.
 
 We did not profile the trustees, so the cause is unknown. The rate fell as the pool grew: the trustees had checked about 300 a second shortly before the grace ended.
+
+**A lead from reading.** `Decisions.iterate_checks` starts at the first pending deposit on every call, and `iterate_voids` visits every held one. So a trustee's step takes time in proportion to the pool, however little is new.
