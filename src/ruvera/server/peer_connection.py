@@ -30,6 +30,9 @@ class ConnectionOwner(Protocol):
     def unregister_connection(self, peer_index: int, connection: "PeerConnection") -> None:
         """Forget an identified connection that has closed."""
 
+    def record_read(self, connection: "PeerConnection") -> None:
+        """Note that `connection` has received data."""
+
     def deliver(self, sender_index: int, payload: memoryview) -> None:
         """Handle one frame. `payload` is valid only during the call."""
 
@@ -75,6 +78,7 @@ class PeerConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         if self._peer_index is None:
             return
+        self._owner.record_read(self)
         if self._partial_frame:
             self._partial_frame += data
             if len(self._partial_frame) < self._required_size:

@@ -6,10 +6,12 @@ import random
 import socket
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from ruvera.election.manifest import Manifest
 from ruvera.errors import VerificationError
+from ruvera.net.tcp_options import delay_acknowledgements
 from ruvera.server.peer_connection import (
     LENGTH_PREFIX,
     MAX_PEER_FRAME_BYTES,
@@ -30,6 +32,8 @@ MAX_SEND_BUFFER_BYTES = 2 * MAX_PEER_FRAME_BYTES
 # retransmission backoff would grow to 2 minutes during a partition. Unlike a heartbeat, this
 # sends no packets and never mistakes a busy event loop for a dead link.
 UNACKNOWLEDGED_TIMEOUT_MS = 3000
+# Linux's longest delay of an acknowledgement.
+MAX_ACKNOWLEDGEMENT_DELAY_S = 0.2
 MAX_CONNECTIONS_BEFORE_HELLO = 4
 DIAL_STAGGER_S = 0.005
 MIN_REDIAL_INTERVAL_S = 0.1
@@ -71,6 +75,8 @@ class PeerTransport:
         }
         self._links_to_flush: list[_Link] = []
         self._flushing_link: _Link | None = None
+        # By the time of their first read since `delay_acknowledgements`, oldest first.
+        self._read_times_s: dict[PeerConnection, float] = {}
         self._dial_tasks: list[asyncio.Task[None]] = []
         self._initial_frame: bytes | None = None
         self._is_closed = False
@@ -144,6 +150,23 @@ class PeerTransport:
             transport = connection.transport
             if not transport.is_closing() and not transport.get_write_buffer_size():
                 transport.write(LENGTH_PREFIX.pack(len(payload)) + payload)
+
+    def record_read(self, connection: PeerConnection) -> None:
+        """Let the reply to the next request on an idle connection carry its acknowledgement.
+
+        Once Linux has delayed an acknowledgement in vain, it sends the next one at once, in its
+        own packet. So the socket option is set again after each read's timer has expired.
+        """
+        read_times_s, now_s = self._read_times_s, self._loop.time()
+        read_times_s.setdefault(connection, now_s)
+        while read_times_s:
+            oldest = next(iter(read_times_s))
+            if now_s - read_times_s[oldest] < MAX_ACKNOWLEDGEMENT_DELAY_S:
+                break
+            del read_times_s[oldest]
+            if not oldest.transport.is_closing():
+                with suppress(OSError):  # The socket closes before its TLS transport.
+                    delay_acknowledgements(oldest.transport.get_extra_info("socket"))
 
     def deliver(self, sender_index: int, payload: memoryview) -> None:
         """Pass a received frame to the runtime."""
