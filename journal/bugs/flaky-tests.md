@@ -30,3 +30,7 @@ The independent check with a malicious leader failed in one of the first two run
 bug, not load: the malicious gateway had changed the version of one of 930 receipts from 2 to 1, and the device
 saved it. No signature covers that field. The ballot was counted, but a verifier written from `docs/formats.md`
 would have refused the voter's file. Both clients now refuse a version 1 receipt whose checkpoint has a kind.
+
+## The order of `localStorage`
+
+`random-actions.test.ts` waited until two tabs had the same `JSON.stringify(localStorage)`. Chromium sometimes lists the same two keys in opposite orders, which a logged run showed, so that wait never ended. It now compares the sorted entries.

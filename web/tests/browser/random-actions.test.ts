@@ -121,8 +121,9 @@ class SharedDevice {
     const { link, code } = getItem(this.members, this.#holderIndex);
     await Promise.all([page.waitForEvent("load"), page.goto(link)]);
     await page.getByText(`Code ending in ${code.slice(-4)}`).waitFor();
-    const readStorage = () =>
-      Promise.all(this.#tabs.map((tab) => tab.page.evaluate("JSON.stringify(localStorage)")));
+    // Two tabs can list the same keys in different orders.
+    const expression = "JSON.stringify(Object.entries(localStorage).sort())";
+    const readStorage = () => Promise.all(this.#tabs.map((tab) => tab.page.evaluate(expression)));
     await expect.poll(async () => new Set(await readStorage()).size).toBe(1);
   }
 
